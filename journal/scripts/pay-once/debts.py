@@ -34,6 +34,8 @@ def transfer(payer: str, payee: str, amount: int, reference: str) -> dict:
 
 
 class Debt:
+    machines, lock, is_contested = {}, threading.Lock(), False
+
     def __init__(self, chance, near: bool = False):
         """A fifth are declined for want of funds, and their payers then get the money. The payees of a `near` one are on shard 1, as its payer is."""
         self.name, self.cooperative = f"{self.kind}{next(numbers)}", 1 if near else chance.choice(PAYERS)
@@ -48,6 +50,24 @@ class Debt:
     def gateway(self, chance):
         return chance.choice([it for it in World.network.gateways if it.cooperative == self.cooperative])
 
+    def run(self, chance, binary: str, words: list[str], plain: bool) -> tuple[int, str, str, int]:
+        """Runs a command on one of three machines, which may be new, may have a wrong clock, and may kill it."""
+        place = World.network.number, self.cooperative, binary, chance.randrange(3)
+        with self.lock:
+            if place not in self.machines or chance.random() < 0.3:
+                self.machines[place] = World.network.new_machine(self.cooperative)
+        clock = 0 if plain or chance.random() < 0.8 else chance.choice(WRONG_CLOCKS)
+        dealt["command clock"] += bool(clock)
+        pipes = {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
+        process = subprocess.Popen([binary, *words, "--dir", self.machines[place], "--json"], env=with_clock(FAKETIME=f"{clock:+}"), **pipes)
+        try:
+            out, errors = process.communicate(timeout=60 if plain else chance.uniform(0.05, 1) if chance.random() < 0.3 else 25)
+        except subprocess.TimeoutExpired:
+            dealt["command kill"] += 1
+            process.kill()
+            out, errors = "", process.communicate()[1]
+        return process.returncode, out, errors, clock
+
     def call(self, chance, **options) -> dict:
         call = {"debt": self.name, "phase": World.phase, "network": World.network.number, "start": time.time()}
         call |= self.send(chance, **options) | {"end": time.time(), "doomed": self.near and World.doomed}
@@ -61,7 +81,7 @@ class Debt:
 
 
 class Dated(Debt):
-    kind = "dated"
+    kind, routes = "dated", ["single"] * 9 + ["batch", "lookup"] * 2 + ["command"]
 
     def __init__(self, chance, near: bool = False):
         super().__init__(chance, near)
@@ -71,10 +91,19 @@ class Dated(Debt):
     def new_key(self, chance) -> str:
         return f"{int(1000 * (time.time() + chance.choice([0] * 8 + [-58, -70, 25, 58])))}/{self.name}"
 
+    def post(self, gateway, body: dict, wait: int, key: str) -> tuple[int, str]:
+        return post(gateway, f"/v1/transfers?wait={wait}", json.dumps(body), key=key)
+
     def send(self, chance, plain: bool = False, key: str = "") -> dict:
         version, gateway, key = chance.randrange(len(self.versions)), self.gateway(chance), key or self.key
         body, wait = transfer(self.payer, *self.versions[version][0]), 10 if plain else chance.choice([0, 2, 8])
-        route = "single" if plain else chance.choice(["single"] * 4 + ["batch", "lookup"])
+        route = "single" if plain else chance.choice(self.routes)
+        if route == "command":
+            (payee, amount, reference), binary = self.versions[version][0], chance.choice(World.commands)
+            legs = ["--from", f"{self.payer}={amount / 100:.2f}", "--to", f"{payee}={amount / 100:.2f}", "--reference", reference]
+            code, out, errors, clock = self.run(chance, binary, ["transfer", *legs, "--key", key, "--timeout", "6"], plain)
+            sent, says = [route, key, binary, clock], {0: "paid", 1: "never"}.get(code, "nothing")
+            return {"sent": sent, "version": version, "says": says, "id": json.loads(out or "{}").get("id"), "status": code, "answer": out + errors}
         if route == "batch":
             status, text = post(gateway, f"/v1/transfers/batch?wait={wait}", json.dumps({"transfers": [body | {"idempotency_key": key}] * 2}))
             text = chance.choice(text.splitlines() or ["{}"])
@@ -82,7 +111,7 @@ class Dated(Debt):
         elif route == "lookup":
             status, text = post(gateway, f"/v1/transfers?key={key}", None)
         else:
-            status, text = post(gateway, f"/v1/transfers?wait={wait}", json.dumps(body), key=key)
+            status, text = self.post(gateway, body, wait, key)
         answer, says = json.loads(text) if status else {}, "nothing"
         if answer.get("status") == "committed":
             says, version = "paid", answer["credits"][0]["amount"] - self.amount if route == "lookup" else version
@@ -98,6 +127,24 @@ class Undated(Dated):
 
     def new_key(self, chance) -> str:
         return chance.choice([f"CBS-{self.name}", str(uuid.UUID(int=chance.getrandbits(128), version=4))])
+
+
+class Returned(Undated):
+    """It returns a small part of a credit, so only its key keeps it from doing so again."""
+
+    kind, routes = "return", ["single"] * 4 + ["lookup"]
+
+    def __init__(self, chance, near: bool = False):
+        super().__init__(chance, near)
+        self.is_short, self.amount, payee = False, chance.randint(1, 90), f"{3 - self.cooperative}:{chance.randrange(5, 10)}"
+        self.versions = [[(payee, self.amount + it, f"{self.name}/")] for it in range(len(self.versions))]
+        gateway = chance.choice([it for it in World.network.gateways if it.cooperative != self.cooperative])
+        self.id = uuid.UUID(int=int(1000 * time.time()) << 80 | 7 << 76 | 2 << 62 | chance.getrandbits(62))
+        post(gateway, "/v1/transfers?wait=0", json.dumps(transfer(payee, self.payer, 1000, "to return")), key=str(self.id))
+
+    def post(self, gateway, body: dict, wait: int, key: str) -> tuple[int, str]:
+        body = {"transfer": f"{3 - self.cooperative}.{self.id}", **body["debits"][0], "reason": body["reference"]}
+        return post(gateway, f"/v1/returns?wait={wait}", json.dumps(body), key=key)
 
 
 class Iso(Debt):
@@ -145,9 +192,12 @@ class Iso(Debt):
 
 
 class Payroll(Debt):
-    """Its versions are edits of one file: other amounts, a line less, a line more. Two of its lines are equal."""
+    """Its versions are edits of one file: other amounts, a line less, a line more. Two of its lines are equal.
 
-    kind, machines, lock = "payroll", {}, threading.Lock()
+    A third are contested: the first file pays nobody, and its corrections differ in every line, so they race for the name.
+    """
+
+    kind = "payroll"
 
     def __init__(self, chance, near: bool = False):
         super().__init__(chance, near)
@@ -162,16 +212,16 @@ class Payroll(Debt):
             edited, at = list(first), chance.randrange(len(first))
             edited[at] = (first[at][0], chance.randint(91, 999), first[at][2])
             self.versions.append(chance.choice([edited, edited, first[:-1] or edited, first + [(f"3:{len(self.versions)}", 7, first[0][2])]]))
-
-    def machine(self, chance, binary: str) -> Path:
-        place = World.network.number, self.cooperative, binary, chance.randrange(3)
-        with self.lock:
-            if place not in self.machines or chance.random() < 0.3:
-                self.machines[place] = World.network.new_machine(self.cooperative)
-            return self.machines[place]
+        self.is_contested = chance.random() < 0.33 and not near
+        if self.is_contested:
+            rivals = [[(payee, 100 * it + amount % 90, reference) for payee, amount, reference in first] for it in (1, 2, 3)]
+            self.versions, self.is_short = [[("3:99999", 1, first[0][2])], *rivals], False
 
     def send(self, chance, plain: bool = False) -> dict:
         version, binary = chance.randrange(len(self.versions)), chance.choice(World.commands)
+        if self.is_contested:
+            version = chance.randint(1, 3) if self.unpaid else 0
+            self.unpaid = self.unpaid or dict.fromkeys((1, 2, 3), 0)
         lines = chance.sample(self.versions[version], len(self.versions[version]))
         total, end, file = sum(it[1] for it in lines), chance.choice(["\n", "\r\n"]), Path(f"file-{next(numbers)}.csv")
         file.write_text("".join(f"{it}{end}" for it in ["from,to,amount,reference", *(f"{self.payer},{a},{b},{c}" for a, b, c in lines)]), newline="")
@@ -181,23 +231,14 @@ class Payroll(Debt):
         if chance.random() < (0.8 if version in self.unpaid else 0.3 * (version > 0)):
             words += ["--correction"] + ["--expect-unpaid", money(self.unpaid.get(version) or total)] * (binary == NEW)
         words = list(map(str, words + ["--retry-declined"] * (self.may_retry and chance.random() < 0.5)))
-        clock = 0 if plain or chance.random() < 0.8 else chance.choice(WRONG_CLOCKS)
-        dealt["command clock"] += bool(clock)
-        machine, pipes = self.machine(chance, binary), {"stdout": subprocess.PIPE, "stderr": subprocess.PIPE, "text": True}
-        process = subprocess.Popen([binary, *words, "--dir", machine, "--json"], env=with_clock(FAKETIME=f"{clock:+}"), **pipes)
-        try:
-            out, errors = process.communicate(timeout=60 if plain else chance.uniform(0.1, 1.5) if chance.random() < 0.3 else 25)
-        except subprocess.TimeoutExpired:
-            dealt["command kill"] += 1
-            process.kill()
-            out, errors = "", process.communicate()[1]
+        code, out, errors, clock = self.run(chance, binary, words, plain)
         file.unlink()
         # The clerk takes the refusal's word for what is owed, so that every correction that can go on does.
         if owed := re.search(r"add up to (\d+)\.(\d\d)", out + errors):
             self.unpaid[version] = int(owed[1] + owed[2])
         elif "--correction" in out + errors:
             self.unpaid.setdefault(version, 0)
-        answer, code = json.loads(out or "{}"), process.returncode
+        answer = json.loads(out or "{}")
         reported = answer.pop("lines", None) or [dict(zip(("to", "amount", "reference"), it)) | answer for it in lines]
         results = [[[it["to"], it["amount"], it["reference"]], it.get("outcome"), it.get("id"), it.get("reason")] for it in reported]
         return {

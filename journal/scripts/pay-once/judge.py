@@ -45,6 +45,10 @@ def judge_debt(debt: dict, entries: list, calls: list):
             yield "paid despite a final no", call
         if says in ("other", "duplicate") and version and version <= paid or says == "duplicate" and not paid:
             yield "falsely called another's key", call
+        if call["sent"][0] == "lookup" and call["status"] == 404:
+            since_ms = json.loads(call["answer"])["known_since_ms"]
+            if any(it["says"] == "paid" and it["end"] < call["start"] for it in calls) and any(it["time_ms"] > since_ms for it in debits):
+                yield "a key that has paid was not found", call
         lines = call.get("lines", ())
         committed = Counter(tuple(it[0]) for it in lines if it[1] == "committed")
         if not committed <= by_then or any(it[1] == "committed" and it[2] and plain(it[2]) not in ids for it in lines):

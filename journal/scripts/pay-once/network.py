@@ -184,12 +184,25 @@ class Network:
 
 
 class Nemesis:
-    """Two threads harm each shard, so it never has three faulty replicas. A replica counts as faulty until it is ready again."""
+    """Two threads harm each shard, so it never has three faulty replicas. A replica counts as faulty until it is ready again.
+
+    Another pauses a whole shard now and then, which costs only time, and leaves transfers in flight or aborts them for a passing cause.
+    """
 
     def __init__(self, network: Network, chance, replicas: bool = True):
         self.over, self.errors = threading.Event(), []
         groups = [network.gateways] * 2 + network.shards * 2 * replicas
         self.threads = [threading.Thread(target=self.work, args=(it, type(chance)(chance.random())), daemon=True) for it in groups]
+        self.threads.append(threading.Thread(target=self.cause_outages, args=(network, type(chance)(chance.random())), daemon=True))
+
+    def cause_outages(self, network: Network, chance) -> None:
+        while not self.over.wait(chance.uniform(3, 16)):
+            processes = [it.process for it in chance.choice(network.shards)]
+            dealt["shard outage"] += 1
+            for number, seconds in ((signal.SIGSTOP, chance.uniform(2, 14)), (signal.SIGCONT, 0)):
+                for process in processes:
+                    process.send_signal(number)
+                time.sleep(seconds)
 
     def work(self, nodes: list[Node], chance) -> None:
         while not self.over.wait(chance.uniform(0.2, 4 if nodes[0].cooperative else 2)):

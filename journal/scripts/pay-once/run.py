@@ -10,7 +10,7 @@ import json, os, random, shutil, sys, tempfile, threading, time, traceback
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from debts import Dated, Iso, Payroll, Undated, World, calls, stamp
+from debts import Dated, Iso, Payroll, Returned, Undated, World, calls, stamp
 from judge import report
 from network import ACCOUNTS, NEW, OLD, OPENING, CannotRun, Nemesis, Network, Node, dealt, say
 
@@ -25,6 +25,9 @@ def together(debt, own: random.Random, count: int) -> None:
         time.sleep(delay)
         debt.call(source)
 
+    if debt.is_contested and not debt.unpaid:
+        debt.call(own, plain=True)
+        count = 3
     threads = [threading.Thread(target=call, args=(own.choice([0, 0, 0.02, 0.3]), fork(own))) for _ in range(count)]
     for step in (threading.Thread.start, threading.Thread.join):
         list(map(step, threads))
@@ -33,7 +36,7 @@ def together(debt, own: random.Random, count: int) -> None:
 class Load:
     """Open loop, up to a bound for each kind. Half of the stories are of a new debt, and the others repeat a recent or any earlier one."""
 
-    RATES = {Dated: (8, 60), Undated: (6, 60), Iso: (6, 60), Payroll: (1.2, 5)}
+    RATES = {Dated: (8, 60), Undated: (6, 60), Returned: (2, 20), Iso: (6, 60), Payroll: (1.2, 5)}
 
     def __enter__(self):
         self.over = threading.Event()
@@ -104,12 +107,12 @@ def upgrade(network: Network) -> None:
 
 def resume(network: Network) -> None:
     """Shard 1 pays within itself while its store is away, and then loses all seven disks. So those payments are undone, with their keys."""
-    phase("undone by the resume", 0)
-    time.sleep(20)
+    phase("at rest", 0)
+    time.sleep(25)
     network.set_store(away=True)
     World.doomed, doomed = True, [kind(chance, near=True) for kind in [Dated, Undated, Iso] * 5 + [Payroll] * 3]
     debts.extend(doomed)
-    repeat_all(World.phase, doomed)
+    repeat_all("undone", doomed)
     for step in (Node.kill, lambda it: shutil.rmtree(it.data)):
         list(map(step, network.shards[1]))
     network.set_store(away=False)
