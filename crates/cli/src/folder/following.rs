@@ -5,7 +5,7 @@
 //! [`judge`](NetworkFolder::judge). They are written to `network.toml`, so that `tallyport verify` and the next
 //! command have them too.
 
-use std::{fs, mem, path::PathBuf, thread, time::Duration};
+use std::{fs, mem, path::PathBuf, sync::mpsc, thread, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use tallyport_client::{Client, Credentials};
@@ -117,6 +117,8 @@ impl NetworkFolder {
     /// From now on, saves the amendments that `client` learns, and tells it of those that others save. It also
     /// gives it the keys that replace its own in the folder, once the network lists them. The program is
     /// to `start_again` once the folder's manifest overrules an amendment that it has followed.
+    ///
+    /// It returns after a first look at the keys, since they may have been replaced while the program started.
     pub fn keep_current(
         &self,
         client: Client,
@@ -130,8 +132,8 @@ impl NetworkFolder {
         let (mut saved, mut loaded) = (0, Default::default());
         let date = |file: &PathBuf| fs::metadata(file).and_then(|it| it.modified()).ok();
         let mut read = date(&self.manifest_path());
+        let (looked, first_look) = mpsc::sync_channel(1);
         let watch = move || loop {
-            thread::sleep(WATCH_PAUSE);
             if folder.network.take_dispute() {
                 folder.follow().map(drop).unwrap_or_else(warn);
             }
@@ -144,20 +146,24 @@ impl NetworkFolder {
                 folder.reread_amendments().unwrap_or_else(warn);
             }
             let seen = (Vec::from_iter(files.iter().map(date)), changes(&folder.network));
+            let mut pause = WATCH_PAUSE;
             if seen != loaded {
                 match folder.renewed_credentials(&rights) {
                     Ok(credentials) => {
                         credentials.into_iter().for_each(|it| client.replace_keys(it));
                         loaded = seen;
                     }
-                    Err(_) => thread::sleep(UNLISTED_PAUSE),
+                    Err(_) => pause += UNLISTED_PAUSE,
                 }
             }
+            _ = looked.try_send(());
             if saved < changes(&folder.network) {
                 saved = changes(&folder.network);
                 folder.save_amendments().unwrap_or_else(warn);
             }
+            thread::sleep(pause);
         };
-        thread::Builder::new().name("folder".to_owned()).spawn(watch).map(drop)
+        thread::Builder::new().name("folder".to_owned()).spawn(watch)?;
+        first_look.recv().map_err(std::io::Error::other)
     }
 }

@@ -1,10 +1,12 @@
-//! A cooperative that replaces its own key more than once.
+//! A cooperative that replaces its own key more than once, or at a bad moment.
 
 use std::{fs, io::Write};
 
 use tallyport::folder::NetworkFolder;
-use tallyport_client::unix_ms;
-use tallyport_protocol::{CooperativeId, Rekey, encode};
+use tallyport_client::{Client, Config, unix_ms};
+use tallyport_protocol::{
+    AccountId, Action, Amount, CooperativeId, Leg, Rekey, Request, RequestId, Transfer, encode,
+};
 
 use crate::{
     amendments::party,
@@ -68,4 +70,30 @@ fn a_rekey_does_not_take_the_key_of_one_that_is_under_way() {
     assert!(first.wait().unwrap().success());
     second.exits(2).says("another `amend rekey 1` is running");
     scratch.json("transfer --from 1:1=1.00 --to 2:1=1.00", 0);
+}
+
+#[test]
+fn a_key_that_is_replaced_while_a_gateway_starts_is_taken_up_before_it_serves() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let (folder, id) =
+        (NetworkFolder::open(&scratch.path("tallyport-dev")).unwrap(), CooperativeId(1));
+    let runtime = tokio::runtime::Runtime::new().unwrap();
+    let _inside = runtime.enter();
+    let connect = || {
+        let credentials = folder.credentials_of([id]).unwrap();
+        Client::connect(folder.live_network().clone(), credentials, Config::default()).unwrap()
+    };
+    let starting = connect();
+    scratch.json("amend rekey 1", 0);
+
+    folder.keep_current(starting.clone(), drop, || {}).unwrap();
+    let request = Request::new(id, RequestId::new(0, &mut rand::rng()), 0, payment());
+    assert_eq!(starting.cosign(id, &request), connect().cosign(id, &request));
+}
+
+fn payment() -> Action {
+    let leg = |cooperative| Leg { account: AccountId::new(cooperative, 0), amount: Amount(1) };
+    let (debits, credits) = (vec![leg(1)].into(), vec![leg(2)].into());
+    Action::Transfer(Transfer { debits, credits, ..Default::default() })
 }
