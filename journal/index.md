@@ -63,6 +63,7 @@
 | [Home admits an id a minute ahead, and nobody holds a request for its date](nobody-holds-a-request.md) | In force |
 | [A period ends by a booked date, which is in each header and never falls](the-booked-date.md) | In force |
 | [Format 3 extends format 2 in one state machine, and a genesis states its format](format-3-is-a-superset.md) | In force |
+| [An idempotency key with no date is a once-key](undated-keys.md) | In force |
 
 ## The ledger
 
@@ -239,6 +240,8 @@
 | [A release has thin link-time optimization, and the package a profile-guided build](the-build.md) | In force |
 | [Which of the admitted limits of security can be lifted](the-limits-of-security.md) | In force |
 | [Code that only lets an old program run is deleted](no-code-for-old-programs.md) | In force |
+| [A plain build makes only the command, without debug information](a-first-build.md) | In force |
+| [The replica's folders import each other in one order](folders-in-layers.md) | In force |
 
 ## Other systems
 
@@ -273,6 +276,8 @@ Those that are open are the [known issues](../docs/known-issues.md).
 |---|---|
 | [A second reading of format 2: old bytes made money, and one fence could end all amendments](reviewing-format-2.md) | Fixed |
 | [A second reading of the engine and of tags on heads: an absent leader could be fooled in every turn](reviewing-the-engine.md) | Fixed |
+| [W137. A payroll paid again if its old key was given as its name](bug-W137-a-payrolls-key-as-its-name.md) | Fixed |
+| [W139. A payroll that an earlier release had paid before its date was paid again after a prune](bug-W139-a-payroll-paid-early-and-pruned.md) | Fixed |
 | [H1: two liars stopped their shard by choosing who saw their blocks](bug-h1-late-parents.md) | Fixed |
 | [H2: a restarted replica waited for ever for a block that its peers no longer called final](bug-h2-lost-tips.md) | Fixed |
 | [H3: one cooperative stopped any shard with forged grants](bug-h3-forged-grants.md) | Fixed |
@@ -492,6 +497,7 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [T59: more of an outage's backlog fails](bug-t59-a-backlog-is-aborted.md) | Open |
 | [T60: two shards that each need a very slow disk take 17 s](bug-t60-two-slow-shards.md) | Open |
 | [T61: fewer of a burst commit if it has waited for its shard](bug-t61-a-stall-costs-commits.md) | Open |
+| [T63. A gateway that was starting signed with a key that had been replaced](bug-t63-a-starting-gateway-signed-with-the-old-key.md) | Fixed |
 | [U4. The console, tried in a browser](bug-u4-the-console-in-a-browser.md) | Fixed |
 | [U6. Two commands did not follow amendments](bug-u6-commands-that-did-not-follow.md) | Fixed |
 | [U7: small gaps in the connectors](bug-u7-small-gaps-in-the-connectors.md) | Fixed |
@@ -634,11 +640,14 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [W132. The console's panels grew old](bug-w132-panels-that-grew-old.md) | Fixed |
 | [W133. A pacs.002 broke two rules of its own definition](bug-w133-a-report-broke-its-own-rules.md) | Fixed |
 | [W135. An export called a segment missing while seats changed hands](bug-w135-a-store-that-is-behind.md) | Fixed |
+| [W138. A final figure changed when entries that were booked ahead were pruned](bug-w138-pruned-entries-were-booked-ahead.md) | Fixed |
 
 ## Runs, newest first
 
 | Entry | Status |
 |---|---|
+| [Format 3 from outside, and under wrong dates](runs/format-3-from-outside.md) | Record |
+| [Keys, payrolls and ISO 20022, repeated under faults](runs/nothing-is-paid-twice.md) | Record |
 | [The fault model's limits, the signing rule, and the tests that format 3 changed](runs/limits-signing-and-changed-tests.md) | Record |
 | [The last check of the fixes after 0.2.0](runs/the-last-check.md) | Record |
 | [Crowded folders, changing users and fast clocks](runs/folders-users-and-clocks.md) | Record |
