@@ -646,6 +646,7 @@ Those that are open are the [known issues](../docs/known-issues.md).
 
 | Entry | Status |
 |---|---|
+| [What format 3 and once-keys cost](runs/what-format-3-costs.md) | Record |
 | [Format 3 from outside, and under wrong dates](runs/format-3-from-outside.md) | Record |
 | [Keys, payrolls and ISO 20022, repeated under faults](runs/nothing-is-paid-twice.md) | Record |
 | [The fault model's limits, the signing rule, and the tests that format 3 changed](runs/limits-signing-and-changed-tests.md) | Record |
