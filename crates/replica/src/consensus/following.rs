@@ -8,6 +8,7 @@ use super::{Consensus, Context};
 use crate::{
     Plan,
     chain::{Speculated, work::work_of},
+    host::timeline::Step,
     messages::PeerMessage,
 };
 
@@ -16,6 +17,7 @@ impl Consensus {
         if peer != leaders::leader(cx.host.me.shard, plan.view) {
             return;
         }
+        Step::Heard.note(plan.view);
         let (clock, mut done) = (&cx.host.clock, None);
         if cx.chain.may_speculate(plan.view, self.view) {
             let (overhear, began) =

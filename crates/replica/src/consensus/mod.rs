@@ -47,7 +47,7 @@ use self::{
 use crate::{
     Proposer, Signer,
     chain::{Chain, Gap},
-    host::Host,
+    host::{Host, timeline::Step},
     mempool::Mempool,
     messages::{Channel, PeerMessage, Post},
     pacemaker::{Pacemaker, Progress, Schedule, Verdict, ViewNotes},
@@ -252,11 +252,19 @@ impl Consensus {
 
     pub fn on_call(&mut self, cx: &mut Context<'_>, call: Call) {
         match call {
-            Call::Vote { vote, bytes } => self.send_vote(cx, vote, bytes),
+            Call::Vote { vote, bytes } => {
+                match vote.kind {
+                    VoteKind::Notarize { .. } => Step::Voted.note(vote.view),
+                    VoteKind::Finalize { .. } => Step::Confirmed.note(vote.view),
+                    VoteKind::Nullify => {}
+                }
+                self.send_vote(cx, vote, bytes);
+            }
             Call::Certificate { view, phase, bytes } => {
                 self.send_certificate(cx, view, phase, bytes);
             }
             Call::Notarized(it) => {
+                Step::Notarized.note(it.view);
                 self.notarized_view = self.notarized_view.max(it.view);
                 cx.chain.add_notarization(*it, Some(cx.storage.log()));
             }
@@ -354,6 +362,7 @@ impl Consensus {
                 }
             }
             Call::Verify { view, parent, block } if self.verify(cx, view, parent, block)? => {
+                Step::Accepted.note(view);
                 self.asker().notarize(view, block);
             }
             Call::Certify { view, block } => {

@@ -13,7 +13,7 @@ use crate::{
     Plan,
     admission::Throttle,
     chain::{WORKING_DEPTH, work::work_of},
-    host::{Host, chores::yield_now},
+    host::{Host, chores::yield_now, timeline::Step},
     mempool::Filling,
     messages::PeerMessage,
 };
@@ -96,6 +96,7 @@ impl Consensus {
             (true, Some(Built { block, weight, draft })) => {
                 let (frames, room) = (block.inputs.frames.len(), cx.pacemaker.room());
                 tracing::debug!(view, beat_ms = block.header.beat_ms, weight, frames, room, pace = ?cx.pacemaker.pace(), "proposing");
+                Step::Proposed.note(view);
                 // We may not have heard yet that this view has begun, and must not build for it again.
                 self.ahead = (view, None);
                 self.briefing.keep_header(&block.header);
@@ -121,6 +122,7 @@ impl Consensus {
         parent: Digest,
         is_wary: bool,
     ) -> Option<Plan> {
+        Step::Building.note(view);
         let (room, now) = (cx.pacemaker.room(), cx.host.clock.elapsed());
         let parent_ms = cx.chain.on_speculative_branch(parent, |it| it.header().time_ms)?;
         let time_ms = cx.pacemaker.block_date_ms(&*cx.host.clock, parent_ms);

@@ -4,9 +4,11 @@
 //! |---|---|
 //! | `parts` | The signer, the marker's store, the limits and the errors |
 //! | `chores` | Work that goes on beside the loop |
+//! | `timeline` | A log of each block's steps |
 
 pub(crate) mod chores;
 pub(crate) mod parts;
+pub(crate) mod timeline;
 
 use std::sync::Arc;
 

@@ -9,6 +9,7 @@ use tallyport_protocol::{Digest, ShardId};
 use super::{Done, Node};
 use crate::{
     chain::{Finalized, work::work_of},
+    host::timeline::Step,
     messages::PeerMessage,
     storage::marker::Mark,
 };
@@ -248,6 +249,7 @@ impl Node {
 
     fn on_final(&mut self, finalized: Finalized) {
         let (host, post, block) = (&self.host, &self.post, &finalized.block);
+        Step::Final(block.header.height).note(block.header.view);
         post.deliver(self.consensus.watch_final(&block.header));
         if self.consensus.is_voting() {
             if let Some(decided @ (decisions, _)) = &finalized.decided {
