@@ -80,8 +80,8 @@ lint_python() {
   (cd outside-check && ruff format --check && ruff check)
   ruff format --check journal/scripts
   ruff check journal/scripts
-  ruff format --check --line-length 100 crates clients/generated planted-bugs/run scripts/journal-index
-  ruff check --line-length 100 crates clients/generated planted-bugs/run scripts/journal-index
+  ruff format --check --line-length 100 crates clients/generated planted-bugs/run scripts/{journal-index,timeline}
+  ruff check --line-length 100 crates clients/generated planted-bugs/run scripts/{journal-index,timeline}
 }
 
 # It has a build folder of its own, so that it need not wait for the tests' build. Nothing waits for it
