@@ -1,4 +1,4 @@
-//! Model checks of the races in [format 2](../../../../journal/format-2.md) and of [once-keys](../../../../journal/once-keys.md).
+//! Model checks of the races in [format 2](../../../../journal/format-2.md), of [once-keys](../../../../journal/once-keys.md) and of moving a cooperative.
 //!
 //! These check their rules, and none of our code. Each model has **twins** that break one rule, and
 //! the checker must find the harm in each. Otherwise a model could pass by allowing nothing.
@@ -6,6 +6,7 @@
 
 mod clocks;
 mod council;
+mod moves;
 mod once_keys;
 mod reservations;
 mod resumes;
