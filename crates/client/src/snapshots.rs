@@ -75,7 +75,7 @@ impl Budget {
     fn new(network: &Network, shard: ShardId) -> Self {
         let unstated = network.rules().member_limit.into();
         let limit = |&it| network.limits(it).map_or(unstated, |limits| limits.accounts);
-        let accounts = network.residents(shard).iter().map(limit).sum::<u64>();
+        let accounts = network.slots(shard).iter().map(limit).sum::<u64>();
         let likely_bytes = accounts.min(Limits::SHARD_ROOM) * ACCOUNT_BYTES + BOOKS_BYTES;
         Self { likely_bytes, claims: [0; REPLICAS], rooms: 1, cramped: BTreeSet::new() }
     }

@@ -132,10 +132,8 @@ impl Ledger {
             *owed.entry(debit.account).or_default() += i128::from(debit.amount.0);
         }
         let mut reserved = 0;
-        for (&cooperative, own) in
-            self.network.residents(self.header.shard).iter().zip(&self.books.cooperatives)
-        {
-            for (member, Amount(amount)) in own.reservations.holds() {
+        for (slot, cooperative) in self.served() {
+            for (member, Amount(amount)) in self.books.cooperatives[slot].reservations.holds() {
                 *owed.entry(AccountId { cooperative, member }).or_default() += i128::from(amount);
                 reserved += i128::from(amount);
             }

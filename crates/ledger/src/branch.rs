@@ -209,7 +209,7 @@ impl<'a> Branch<'a> {
             // Few decisions weigh less than two legs.
             decisions: Vec::with_capacity(weight / 2),
             requests: Vec::with_capacity(weight / 2),
-            daybook: Daybook::new(network.residents(parent.shard)),
+            daybook: Daybook::new(network, parent.shard),
             closes: Closes::default(),
             shelf_life: ShelfLife { until_ms: u64::MAX, lease_view: u64::MAX },
         };
@@ -226,7 +226,7 @@ impl<'a> Branch<'a> {
         let next_network = books.amending.end_block(network, inputs.amendment.as_deref());
         books.salt = inputs.salt.or(books.salt);
 
-        books.note_holds(network.residents(parent.shard));
+        books.note_holds(network, parent.shard);
         let (entries, salt) = (daybook.close(&mut books), books.salt);
         let (accounts, (hashed, (ids, requests))) = threads.join(
             || accounts.seal(),
@@ -243,7 +243,7 @@ impl<'a> Branch<'a> {
             },
         );
         let (decisions, roots) = books.file(network, parent, time_ms, hashed, requests);
-        let residents = books.residents(network.residents(parent.shard), &accounts.summaries);
+        let residents = books.residents(network.slots(parent.shard), &accounts.summaries);
         let heads = books.heads();
         let header = Header {
             shard: parent.shard,

@@ -7,25 +7,26 @@ use std::{collections::BTreeMap, mem};
 
 use tallyport_protocol::{
     Account, AccountId, Amount, CooperativeId, EntryLink, GROUP_LEAVES, Memo, Memos, Movement,
-    PackedExtract, Posting, Series,
+    Network, PackedExtract, Posting, Series, ShardId,
 };
 
 use crate::{books::Books, cooperative::Numbering};
 
 /// The entries that a block has made so far.
 pub(crate) struct Daybook<'a> {
-    residents: &'a [CooperativeId],
+    network: &'a Network,
+    shard: ShardId,
     /// By the cooperative's slot. Each has the position of its transfer's decision.
     movements: Vec<Vec<(u32, Movement)>>,
-    /// The same for notices, which few blocks have.
-    notices: BTreeMap<usize, Vec<(u32, Movement)>>,
+    /// The same for notices, which few blocks have, each list after its slot.
+    notices: BTreeMap<CooperativeId, (usize, Vec<(u32, Movement)>)>,
     memos: Memos,
 }
 
 impl<'a> Daybook<'a> {
-    pub fn new(residents: &'a [CooperativeId]) -> Self {
-        let movements = vec![Vec::new(); residents.len()];
-        Self { residents, movements, notices: BTreeMap::new(), memos: Memos::new() }
+    pub fn new(network: &'a Network, shard: ShardId) -> Self {
+        let movements = vec![Vec::new(); network.slots(shard).len()];
+        Self { network, shard, movements, notices: BTreeMap::new(), memos: Memos::new() }
     }
 
     /// Notes what the transfer whose decision has this position was for.
@@ -45,7 +46,7 @@ impl<'a> Daybook<'a> {
         after: &mut Account,
     ) {
         let &Posting { leg, side, account, amount } = posting;
-        let slot = self.residents.binary_search(&account.cooperative).expect("it was applied here");
+        let slot = self.network.slot(self.shard, account.cooperative).expect("it was applied here");
         let number = books.cooperatives[slot].entries.count + self.movements[slot].len() as u64 + 1;
         let link = EntryLink::to(number).expect("entries are counted one by one");
         let previous = mem::replace(&mut after.last_entry, link);
@@ -70,10 +71,10 @@ impl<'a> Daybook<'a> {
         balance: Amount,
     ) {
         let &Posting { leg, side, account: AccountId { cooperative, member }, amount } = posting;
-        let slot = self.residents.binary_search(&cooperative).expect("the leg is this shard's");
+        let slot = self.network.slot(self.shard, cooperative).expect("the leg is this shard's");
         let movement =
             Movement { leg, side, member, amount, other, balance, previous: EntryLink::NONE };
-        self.notices.entry(slot).or_default().push((position, movement));
+        self.notices.entry(cooperative).or_insert((slot, Vec::new())).1.push((position, movement));
     }
 
     /// Numbers the entries and the notices.
@@ -86,12 +87,11 @@ impl<'a> Daybook<'a> {
                 extracts.push(PackedExtract { series, first, era: *era, movements });
             }
         };
-        for (slot, entries) in self.movements.iter().enumerate() {
-            let series = Series::from(self.residents[slot]);
-            number(series, &mut books.cooperatives[slot].entries, entries);
+        for (slot, id) in self.network.resident_slots(self.shard) {
+            number(Series::from(id), &mut books.cooperatives[slot].entries, &self.movements[slot]);
         }
-        for (&slot, notices) in &self.notices {
-            let series = Series::notices(self.residents[slot]);
+        for (&id, (slot, notices)) in &self.notices {
+            let (slot, series) = (*slot, Series::notices(id));
             number(series, &mut books.cooperatives[slot].notices, notices);
         }
         (extracts, self.memos)

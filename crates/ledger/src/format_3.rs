@@ -9,7 +9,7 @@
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{Digest, Domain, Header, RequestId, Switch, format};
 
-use crate::{books::Books, commit::KeyTable, stream::Stream, timers::SteadyClock};
+use crate::{books::Books, commit::KeyTable, moving::Role, stream::Stream, timers::SteadyClock};
 
 const ADDITIONS: Domain = Domain::new("tallyport additions");
 
@@ -31,6 +31,8 @@ pub(crate) struct CooperativeAdditions {
     pub switched_ms: u64,
     /// Its once-keys, by [table](tallyport_protocol::OnceTable::index). Its leaf commits to them.
     pub once: [KeyTable; 2],
+    /// Whether the shard serves this slot.
+    pub role: Role,
 }
 
 impl CooperativeAdditions {
@@ -42,7 +44,7 @@ impl CooperativeAdditions {
 
     /// What each block hashes of it. Anything large is here by its digest.
     fn summary(&self) -> impl BorshSerialize {
-        (self.earlier_entries, self.switched_ms)
+        (self.earlier_entries, self.switched_ms, &self.role)
     }
 }
 

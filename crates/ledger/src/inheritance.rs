@@ -21,11 +21,9 @@ impl Ledger {
     /// state, since no receipt will tell that. If that is a commit its tag becomes 0, because the holder has not paid for this key.
     pub fn bequest(&self) -> impl Iterator<Item = ((CooperativeId, OnceTable), InheritedTable)> {
         let steady_ms = self.books.steady_clock().now_ms();
-        let residents =
-            self.network.residents(self.header.shard).iter().zip(&self.books.cooperatives);
-        let tables = residents.flat_map(|(&id, own)| {
-            OnceTable::ALL.map(|it| ((id, it), &own.added.once[it.index()]))
-        });
+        let residents = self.served().map(|(slot, id)| (id, &self.books.cooperatives[slot]));
+        let tables = residents
+            .flat_map(|(id, own)| OnceTable::ALL.map(|it| ((id, it), &own.added.once[it.index()])));
         let used = tables.filter(|(_, it)| !it.records.is_empty() || it.floor_ms > 0);
         used.map(move |(whose, KeyTable { records, floor_ms })| {
             let held = records.iter().filter(|(_, it)| it.state != OnceState::Alias);

@@ -23,6 +23,7 @@ mod forecast;
 mod format_3;
 mod ids;
 mod inheritance;
+mod moving;
 mod once_keys;
 pub mod records;
 mod roster;
@@ -256,13 +257,13 @@ impl Ledger {
 
     /// Every account that exists, ascending.
     pub fn accounts(&self) -> impl Iterator<Item = (AccountId, Account)> {
-        self.accounts.iter(self.network.residents(self.header.shard))
+        self.accounts.iter(self.served())
     }
 
     /// The proof of an account's state, given the latest block's certificate. `None` if its cooperative
     /// is not on this shard.
     pub fn prove(&self, account: AccountId, certificate: &Certificate) -> Option<BalanceProof> {
-        let slot = self.network.slot(self.header.shard, account.cooperative)?;
+        let slot = self.slot(account.cooperative)?;
         let (index, page) = self.accounts.prove(slot, account.member);
         let (certified, resident) = (self.certified(certificate), self.resident(slot));
         Some(BalanceProof { certified, resident, index, page })
@@ -274,7 +275,7 @@ impl Ledger {
         first: AccountId,
         certificate: &Certificate,
     ) -> Option<ListingProof> {
-        let slot = self.network.slot(self.header.shard, first.cooperative)?;
+        let slot = self.slot(first.cooperative)?;
         let count = self.prove_entry_count(first.cooperative, certificate)?;
         Some(self.accounts.prove_listing(slot, first.member, count))
     }
@@ -282,8 +283,7 @@ impl Ledger {
     /// The number of a cooperative's latest entry or notice, if it is on this shard.
     pub fn entry_count(&self, series: impl Into<Series>) -> Option<u64> {
         let series = series.into();
-        let own =
-            &self.books.cooperatives[self.network.slot(self.header.shard, series.cooperative())?];
+        let own = &self.books.cooperatives[self.slot(series.cooperative())?];
         Some(if series.has_notices() { own.notices.count } else { own.entries.count })
     }
 
@@ -293,13 +293,13 @@ impl Ledger {
         cooperative: CooperativeId,
         certificate: &Certificate,
     ) -> Option<CountProof> {
-        let slot = self.network.slot(self.header.shard, cooperative)?;
+        let slot = self.slot(cooperative)?;
         let (resident, place) = self.resident(slot);
         Some(CountProof { certified: self.certified(certificate), resident, place })
     }
 
     fn resident(&self, slot: usize) -> (Resident, Place) {
-        let cooperative = self.network.residents(self.header.shard)[slot];
+        let cooperative = self.network.slots(self.header.shard)[slot];
         let resident = self.books.resident(slot, cooperative, &self.accounts.summaries()[slot]);
         let (position, path) = (self.residents.position(slot) as u32, self.residents.path(slot));
         (resident, Place { position, path })

@@ -37,7 +37,7 @@ impl Ledger {
     }
 
     fn key_table(&self, cooperative: CooperativeId, table: OnceTable) -> Option<&KeyTable> {
-        let slot = self.network.slot(self.header.shard, cooperative)?;
+        let slot = self.slot(cooperative)?;
         Some(&self.books.cooperatives[slot].added.once[table.index()])
     }
 }

@@ -117,7 +117,7 @@ impl Ledger {
         let [network, next_network] =
             stored.books.amending.restore(&known, amendments).ok_or(SnapshotError::Mismatch)?;
         // Hashing takes memory too, so the lengths that the manifest fixes come first.
-        let residents = network.residents(header.shard).len();
+        let residents = network.slots(header.shard).len();
         let books = stored.finish(residents, additions).ok_or(SnapshotError::Mismatch)?;
         if registers.len() != residents
             || [ids.len(), books.ids.len()] != [ids::slots(&network, header.shard); 2]
@@ -132,7 +132,7 @@ impl Ledger {
             return Err(SnapshotError::Mismatch);
         }
         let (accounts, heads) = (Table::new(registers), books.heads());
-        let residents = books.residents(network.residents(header.shard), accounts.summaries());
+        let residents = books.residents(network.slots(header.shard), accounts.summaries());
         if residents.root() != header.residents || heads.root() != header.streams {
             return Err(SnapshotError::Mismatch);
         }

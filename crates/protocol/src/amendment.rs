@@ -92,6 +92,10 @@ pub enum Change {
     Format { format: u32 } = 16,
     /// States the most once-keys that one of a cooperative's tables may have. It needs format 3.
     KeyLimit { cooperative: CooperativeId, table: OnceTable, keys: u64 } = 17,
+    /// Has a cooperative's shard keep a copy of it on another, in place of any earlier copy. Naming its own shard ends that.
+    Copy { cooperative: CooperativeId, to: ShardId } = 19,
+    /// Makes the shard that has a cooperative's copy its home.
+    Move { cooperative: CooperativeId } = 20,
 }
 
 impl Change {
@@ -108,6 +112,7 @@ impl Change {
             | (Nominate { seat: one, .. }, Nominate { seat: other, .. }) => one == other,
             (Keys { cooperative: one, .. }, Keys { cooperative: other, .. })
             | (Limits { cooperative: one, .. }, Limits { cooperative: other, .. })
+            | (Copy { cooperative: one, .. }, Copy { cooperative: other, .. })
             | (Suspend { cooperative: one }, Reinstate { cooperative: other })
             | (Reinstate { cooperative: one }, Suspend { cooperative: other }) => one == other,
             (

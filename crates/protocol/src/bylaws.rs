@@ -42,6 +42,8 @@ pub struct Membership {
     pub key_limits: [Option<u64>; 2],
     /// Whether its accounts can neither pay, be paid nor change.
     pub is_suspended: bool,
+    /// The shard to which it is being copied. Its limits count there too.
+    pub destination: Option<ShardId>,
     /// The highest limits that it has had. A lower limit takes nothing away, so it may still have this much.
     highest: Limits,
 }
@@ -53,6 +55,7 @@ impl Membership {
             limits: Some(limits),
             key_limits: [None; 2],
             is_suspended: false,
+            destination: None,
             highest: limits,
         }
     }
@@ -160,6 +163,17 @@ impl Bylaws {
             Change::KeyLimit { cooperative, table, keys } => {
                 self.of(cooperative)?.key_limits[table.index()] = Some(keys);
             }
+            Change::Copy { cooperative, to } => {
+                holder(manifest, to.replica(0))?;
+                let home = manifest.cooperatives.get(cooperative.0 as usize).map(|it| it.shard);
+                self.of(cooperative)?.destination = Some(to).filter(|&it| home != Some(it));
+            }
+            Change::Move { cooperative } => {
+                let to = self.of(cooperative)?.destination.take().ok_or_else(|| {
+                    format!("an earlier amendment must copy cooperative {cooperative}")
+                })?;
+                manifest.cooperatives[cooperative.0 as usize].shard = to;
+            }
         }
         Ok(())
     }
@@ -217,8 +231,10 @@ impl Bylaws {
 
         let (mut rooms, mut money) = (vec![0_u64; manifest.replicas.len() / REPLICAS], total);
         for (cooperative, membership) in manifest.cooperatives.iter().zip(&self.memberships) {
-            let room = &mut rooms[cooperative.shard.index()];
-            *room = room.saturating_add(membership.highest.room());
+            for shard in [cooperative.shard].into_iter().chain(membership.destination) {
+                let room = &mut rooms[shard.index()];
+                *room = room.saturating_add(membership.highest.room());
+            }
             money = money.saturating_add(membership.highest.issued);
         }
         if let Some(shard) = rooms.iter().position(|&room| room > Limits::SHARD_ROOM) {

@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use crate::{
     AmendmentError, Bylaws, Cooperative, CooperativeId, Limits, Manifest, Membership, OnceTable,
-    PublicKey, REPLICAS, Replica, ReplicaId, Rules, ShardId, Timing,
+    PublicKey, REPLICAS, Replica, ReplicaId, Rules, ShardId, Timing, placement::Placement,
 };
 
 /// One epoch's manifest, checked and indexed.
@@ -14,8 +14,7 @@ pub struct Directory {
     manifest: Manifest,
     bylaws: Bylaws,
     rules: Rules,
-    /// Each shard's cooperatives, ascending.
-    residents: Vec<Arc<[CooperativeId]>>,
+    pub(crate) placement: Placement,
     replica_keys: Arc<HashMap<PublicKey, ReplicaId>>,
     /// By shard, the epoch in which its present term began.
     term_epochs: Vec<u32>,
@@ -25,17 +24,10 @@ impl Directory {
     /// The one that follows `previous`, or else that of genesis.
     pub(crate) fn new(previous: Option<&Self>, manifest: Manifest, bylaws: Bylaws) -> Self {
         let epoch = previous.map_or(0, |it| it.epoch + 1);
-        let Manifest { cooperatives, replicas, .. } = &manifest;
-        let mut residents = vec![Vec::new(); replicas.len() / REPLICAS];
-        for (number, cooperative) in (0..).zip(cooperatives) {
-            residents[cooperative.shard.index()].push(CooperativeId(number));
-        }
-        // An index that has not changed is shared with the epoch before.
-        let share = |(shard, now): (usize, Vec<_>)| {
-            let before = previous.and_then(|it| it.residents.get(shard)).filter(|it| it[..] == now);
-            before.cloned().unwrap_or_else(|| now.into())
-        };
-        let residents = Vec::from_iter(residents.into_iter().enumerate().map(share));
+        let replicas = &manifest.replicas;
+        let placement = previous
+            .map_or(&Placement::default(), |it| &it.placement)
+            .next(epoch, &manifest, &bylaws);
         let replica_keys = match previous.filter(|it| it.manifest.replicas == *replicas) {
             Some(before) => before.replica_keys.clone(),
             None => Arc::new(replicas.iter().map(|replica| (replica.key, replica.id)).collect()),
@@ -48,9 +40,9 @@ impl Directory {
             };
             previous.filter(goes_on).map_or(epoch, |before| before.term_epochs[shard])
         };
-        let term_epochs = (0..residents.len()).map(term_epoch).collect();
+        let term_epochs = (0..placement.shard_count()).map(term_epoch).collect();
         let rules = manifest.rules.in_format(bylaws.format);
-        Self { epoch, manifest, bylaws, rules, residents, replica_keys, term_epochs }
+        Self { epoch, manifest, bylaws, rules, placement, replica_keys, term_epochs }
     }
 
     /// Its number. Genesis is epoch 0.
@@ -135,7 +127,7 @@ impl Directory {
 
     /// Every shard.
     pub fn shards(&self) -> impl ExactSizeIterator<Item = ShardId> + Clone + use<> {
-        (0..self.residents.len() as u16).map(ShardId)
+        (0..self.placement.shard_count() as u16).map(ShardId)
     }
 
     /// A replica's entry, if there is such a replica.
@@ -170,20 +162,5 @@ impl Directory {
     /// A cooperative's entry, if there is such a cooperative.
     pub fn cooperative(&self, id: CooperativeId) -> Option<&Cooperative> {
         self.manifest.cooperatives.get(id.0 as usize)
-    }
-
-    /// Where a cooperative's accounts are, if there is such a cooperative.
-    pub fn shard_of(&self, id: CooperativeId) -> Option<ShardId> {
-        self.cooperative(id).map(|cooperative| cooperative.shard)
-    }
-
-    /// A shard's cooperatives, ascending.
-    pub fn residents(&self, shard: ShardId) -> &[CooperativeId] {
-        self.residents.get(shard.index()).map_or(&[], AsRef::as_ref)
-    }
-
-    /// A cooperative's place among the [residents](Self::residents) of `shard`, if it is one.
-    pub fn slot(&self, shard: ShardId, id: CooperativeId) -> Option<usize> {
-        self.residents(shard).binary_search(&id).ok()
     }
 }

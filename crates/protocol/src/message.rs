@@ -97,12 +97,28 @@ pub enum Message {
     Pledge(Digest),
     /// Home had no use for that pledge.
     Release(Digest),
+    /// A cooperative's home sends some of its state to the shard that has its copy.
+    Part(Part),
+}
+
+/// Some of a cooperative's state, in an encoding that only the ledger knows.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+pub struct Part {
+    /// The receiver's [slot](crate::Directory::slots) for it.
+    pub slot: u32,
+    /// What is in it.
+    pub bytes: Arc<[u8]>,
+}
+
+impl Part {
+    /// So many bytes cost as much to carry and to apply as one leg.
+    pub const BYTES_PER_WEIGHT: usize = 64;
 }
 
 impl Message {
-    /// Whether it is a step of a transfer, which somebody may be waiting for. The others keep standing votes up.
+    /// Whether it is a step of a transfer, which somebody may be waiting for. The others keep standing votes and copies up.
     pub fn is_of_a_transfer(&self) -> bool {
-        !matches!(self, Self::Standing(_) | Self::Heeded(_) | Self::Heartbeat)
+        !matches!(self, Self::Standing(_) | Self::Heeded(_) | Self::Heartbeat | Self::Part(_))
     }
 
     /// What it costs to carry, in legs.
@@ -112,6 +128,7 @@ impl Message {
             Self::Vote { .. } | Self::Commit(_) | Self::Abort(_) => 1,
             Self::Standing(vote) => 1 + vote.cover.weight(),
             Self::Credit(credit) => 1 + credit.postings.len() as u32,
+            Self::Part(part) => 1 + (part.bytes.len() / Part::BYTES_PER_WEIGHT) as u32,
             Self::Draw { signed, .. } => 1 + signed.weight(),
             Self::Heeded(_) | Self::Heartbeat | Self::Pledge(_) | Self::Release(_) => 1,
         }

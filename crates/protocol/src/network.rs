@@ -154,6 +154,7 @@ impl Network {
             changes.iter().try_for_each(|change| bylaws.change(manifest, change))?;
             self.check_seating(changes)?;
             self.check_resumes(changes)?;
+            self.check_moves(changes)?;
             let resumes = changes.iter().filter_map(Change::as_resume);
             bylaws.resumes.extend(resumes.map(|it| (self.epoch() + 1, it.clone())));
             self.check_format(changes)?;

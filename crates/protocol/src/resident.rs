@@ -13,6 +13,7 @@ use crate::{
 };
 
 const RESIDENT: Domain = Domain::new("tallyport resident");
+const SHADOW: Domain = Domain::new("tallyport shadow");
 
 /// What a shard certifies of one cooperative.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -122,7 +123,19 @@ impl Resident {
 
     /// The tree under [`Header::residents`].
     pub fn tree(residents: impl Iterator<Item = Self>, salt: Salt) -> Tree {
-        salt.tree(RESIDENT.hash_each(residents))
+        Self::tree_with_shadows(residents, |_| false, salt)
+    }
+
+    /// The same for a shard that does not serve some of its slots. Their leaves prove nothing.
+    pub fn tree_with_shadows(
+        slots: impl Iterator<Item = Self>,
+        is_shadow: impl Fn(usize) -> bool,
+        salt: Salt,
+    ) -> Tree {
+        let mut leaves = RESIDENT.hash_each(slots);
+        let shadows = leaves.iter_mut().enumerate().filter(|&(slot, _)| is_shadow(slot));
+        shadows.for_each(|(_, leaf)| *leaf = SHADOW.hash(leaf));
+        salt.tree(leaves)
     }
 
     /// Checks that it is the leaf of `cooperative`, in a header of that cooperative's shard.

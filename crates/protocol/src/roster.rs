@@ -26,6 +26,12 @@ pub struct Roster<T> {
 type Iter<'a, T> =
     FlatMap<slice::Iter<'a, Arc<[T]>>, slice::Iter<'a, T>, fn(&Arc<[T]>) -> slice::Iter<'_, T>>;
 
+impl<T> Default for Roster<T> {
+    fn default() -> Self {
+        Self { pages: Vec::new() }
+    }
+}
+
 impl<T> Roster<T> {
     /// How many it lists.
     pub fn len(&self) -> usize {

@@ -129,6 +129,7 @@ fn reverse(message: &mut Message) {
         Message::Draw { ticket, .. } => ticket.0 += 1,
         Message::Pledge(request) => *message = Message::Release(*request),
         Message::Release(request) => *message = Message::Pledge(*request),
+        Message::Part(part) => part.slot ^= 1,
         Message::Heartbeat => *message = Message::Heeded(1),
     }
 }

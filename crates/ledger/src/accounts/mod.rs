@@ -4,7 +4,7 @@
 //! however many transfers touched it, and gives the [`Changes`] that the [`Table`] takes on when
 //! the block is final.
 //!
-//! A cooperative's *slot* is its place among the shard's residents, and an account's *row* is its place in
+//! A cooperative has a [slot](tallyport_protocol::Directory::slots), and an account's *row* is its place in
 //! its cooperative's order of opening. An [index](IndexPage) leads from member numbers to rows.
 //!
 //! The table is far larger than any cache. So it is read in short loops that do nothing else, in
@@ -101,10 +101,15 @@ impl Table {
         &self.summaries
     }
 
-    /// Every account, ascending, given the cooperative in each slot.
-    pub fn iter(&self, residents: &[CooperativeId]) -> impl Iterator<Item = (AccountId, Account)> {
-        residents.iter().zip(&self.registers).flat_map(|(&cooperative, register)| {
-            register.iter().map(move |(member, it)| (AccountId { cooperative, member }, it))
+    /// Every account of these slots with their cooperatives.
+    pub fn iter(
+        &self,
+        slots: impl Iterator<Item = (usize, CooperativeId)>,
+    ) -> impl Iterator<Item = (AccountId, Account)> {
+        slots.flat_map(|(slot, cooperative)| {
+            self.registers[slot]
+                .iter()
+                .map(move |(member, it)| (AccountId { cooperative, member }, it))
         })
     }
 

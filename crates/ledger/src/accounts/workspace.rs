@@ -49,7 +49,7 @@ impl<'a> Workspace<'a> {
         ancestors: Vec<&'a Changes>,
     ) -> Self {
         let mut summaries = ancestors.last().map_or(&table.summaries, |it| &it.summaries).clone();
-        let new = summaries.len()..network.residents(shard).len();
+        let new = summaries.len()..network.slots(shard).len();
         summaries.resize(new.end, Summary { index_pages: 1, ..Summary::default() });
         let index = new.map(|slot| ((slot, 0), (0, IndexPage::default()))).collect();
         let (copies, addresses) = Default::default();

@@ -20,6 +20,7 @@ use crate::{
     cooperative::{CooperativeState, Numbering},
     format_3::ShardAdditions,
     ids::{self, Tally},
+    moving::Role,
     roster::Roster,
     stream::Stream,
     timers::Timers,
@@ -105,12 +106,18 @@ impl Books {
         }
     }
 
-    /// Begins the books of each cooperative that is new in `network`. Residents are only ever appended.
+    /// Begins the books of each slot that is new in `network`. Slots are only ever appended.
     pub fn admit(&mut self, network: &Network, shard: ShardId) {
-        for &cooperative in &network.residents(shard)[self.cooperatives.len()..] {
-            self.cooperatives.push(CooperativeState::default());
+        for (slot, &id) in network.slots(shard).iter().enumerate().skip(self.cooperatives.len()) {
+            let first = network.stays(id)[0];
+            let mut own = CooperativeState::default();
+            if (first.shard, first.slot) == (shard, slot) {
+                self.standing.admit(id);
+            } else {
+                own.added.role = Role::Shadow;
+            }
+            self.cooperatives.push(own);
             self.return_window.forget_digest();
-            self.standing.admit(cooperative);
         }
         self.ids.resize_with(ids::slots(network, shard), Tally::default);
     }
@@ -160,14 +167,14 @@ impl Books {
     }
 
     /// Brings each [`CooperativeState::holds`] up to date, at the end of a block.
-    pub fn note_holds(&mut self, residents: &[CooperativeId]) {
+    pub fn note_holds(&mut self, network: &Network, shard: ShardId) {
         let own = self.undecided.values().map(|undecided| (undecided.key.id, &undecided.postings));
         let yeses = self.promises.values().chain(self.pledges.values());
         let held = own.chain(yeses.map(|promise| (promise.key.id, &promise.postings)));
         self.cooperatives.iter_mut().for_each(|own| own.holds = None);
         for (id, postings) in held.filter(|(id, _)| id.era().is_some()) {
             let debits = postings.iter().filter(|posting| posting.side == Side::Debit);
-            for slot in debits.flat_map(|it| residents.binary_search(&it.account.cooperative)) {
+            for slot in debits.flat_map(|it| network.slot(shard, it.account.cooperative)) {
                 let Holds { earliest_ms, latest_ms } = self.cooperatives[slot]
                     .holds
                     .get_or_insert(Holds { earliest_ms: u64::MAX, latest_ms: 0 });
@@ -198,10 +205,11 @@ impl Books {
         }
     }
 
-    /// The tree under [`tallyport_protocol::Header::residents`].
+    /// The tree under [`tallyport_protocol::Header::residents`], given the cooperative in each slot.
     pub fn residents(&self, cooperatives: &[CooperativeId], summaries: &[Summary]) -> Tree {
         let each = cooperatives.iter().zip(summaries).enumerate();
-        Resident::tree(each.map(|(slot, (&id, it))| self.resident(slot, id, it)), self.salt)
+        let leaves = each.map(|(slot, (&id, it))| self.resident(slot, id, it));
+        Resident::tree_with_shadows(leaves, |slot| self.is_shadow(slot), self.salt)
     }
 
     /// What is under [`tallyport_protocol::Header::books`].

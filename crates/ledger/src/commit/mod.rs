@@ -224,7 +224,7 @@ impl<'a> Execution<'a> {
                 Message::Standing(ref vote) => self.heed(source, vote),
                 Message::Heeded(number) => self.books.standing.heeded(source, number),
                 Message::Credit(ref credit) => self.obey_credit(source, credit),
-                Message::Heartbeat => {}
+                Message::Heartbeat | Message::Part(_) => {}
             }
         }
         self.renew_lease(source, delivery.sent);

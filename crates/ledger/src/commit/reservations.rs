@@ -244,7 +244,7 @@ impl Execution<'_> {
     /// Ends reservations whose time is up. One leader's word for the time is not enough, or a liar could end any.
     pub(super) fn expire_reservations(&mut self) {
         let (residents, clock_ms) =
-            (self.network.residents(self.shard), self.books.steady_clock().witnessed_ms());
+            (self.network.slots(self.shard), self.books.steady_clock().witnessed_ms());
         let due = self
             .books
             .cooperatives

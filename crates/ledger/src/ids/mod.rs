@@ -55,7 +55,7 @@ fn long_queue(rules: &Rules) -> u32 {
 /// How many queues a shard has. Each cooperative has one for its own ids, and next to it
 /// one for the marks of requests that it has co-signed (`../commit/consent.rs`).
 pub(crate) fn slots(network: &Network, shard: ShardId) -> usize {
-    2 * network.residents(shard).len()
+    2 * network.slots(shard).len()
 }
 
 /// Where a cooperative's own ids are, if it is on this shard.

@@ -363,6 +363,7 @@ impl Sightings {
             Message::Standing(_)
             | Message::Heeded(_)
             | Message::Heartbeat
+            | Message::Part(_)
             | Message::Release(_) => None,
         };
         batch.messages.iter().filter_map(transfer).collect()

@@ -58,7 +58,9 @@ impl Standing {
     /// The state at genesis, when every account is on offer and no vote has been given.
     pub fn new(network: &Network, shard: ShardId, accounts: &Table) -> Self {
         let (residents, shards) = (network.residents(shard), network.shards().len());
-        let open = accounts.iter(residents).filter(|(_, it)| it.status == AccountStatus::Open);
+        let open = accounts
+            .iter(network.resident_slots(shard))
+            .filter(|(_, it)| it.status == AccountStatus::Open);
         let (mut open, mut offer) = (open.map(|(id, _)| id).peekable(), Covers::default());
         for &cooperative in residents {
             let is_member = |id: &AccountId| id.cooperative == cooperative;

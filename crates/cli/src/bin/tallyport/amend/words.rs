@@ -108,6 +108,16 @@ fn of_changes(changes: &[Change], network: &Network) -> String {
                 "Cooperative {cooperative} may have at most {keys} once-keys of {table}. Python clients, verifiers and supervisors from before format 3 cannot read this change, so all must be upgraded first."
             )
         }
+        Change::Copy { cooperative, to } => {
+            format!(
+                "Cooperative {cooperative} is copied to shard {to}, unless it lives there. Any earlier copy of it is dropped."
+            )
+        }
+        Change::Move { cooperative } => {
+            format!(
+                "Cooperative {cooperative} moves to the shard that has its copy. Its transfers wait for about a second."
+            )
+        }
     };
     changes.iter().map(line).map(|line| format!("  - {line}\n")).collect()
 }

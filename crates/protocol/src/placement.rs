@@ -1,0 +1,172 @@
+//! Which shard has each cooperative in one epoch, which have had it, and which is being sent its copy.
+//!
+//! A shard keeps a cooperative's state in a **slot**. An admission or a copy gives the shard its next slot, and no
+//! slot is ever used for anything else. So a cooperative that comes back finds nothing of its earlier stay.
+
+use std::sync::Arc;
+
+use crate::{
+    Amendment, Bylaws, Change, CooperativeId, Directory, Manifest, Network, REPLICAS, Roster,
+    ShardId,
+};
+
+/// The most cooperatives that one amendment moves.
+pub const MAX_MOVED: usize = 64;
+
+/// A cooperative's time on one shard, or that of its copy.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stay {
+    /// Which shard.
+    pub shard: ShardId,
+    /// Its place among that shard's [slots](Directory::slots).
+    pub slot: usize,
+    /// The epoch in which it began.
+    pub epoch: u32,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Placement {
+    /// By cooperative.
+    homes: Roster<Homes>,
+    /// By shard. A list that has not changed is shared with the epoch before.
+    slots: Vec<Arc<[CooperativeId]>>,
+    residents: Vec<Arc<[CooperativeId]>>,
+}
+
+#[derive(Clone, Debug)]
+struct Homes {
+    /// The last of `stays`, which every transfer reads.
+    present: Stay,
+    stays: Arc<[Stay]>,
+    copy: Option<Stay>,
+}
+
+impl Placement {
+    /// That of the next epoch, whose number and contents these are.
+    pub fn next(&self, epoch: u32, manifest: &Manifest, bylaws: &Bylaws) -> Self {
+        let (mut homes, shards) = (self.homes.clone(), manifest.replicas.len() / REPLICAS);
+        let mut slots = Vec::from_iter(self.slots.iter().map(|it| it.to_vec()));
+        slots.resize(shards, Vec::new());
+        let mut residents = vec![Vec::new(); shards];
+        for (at, (entry, membership)) in
+            manifest.cooperatives.iter().zip(&bylaws.memberships).enumerate()
+        {
+            let id = CooperativeId(at as u32);
+            residents[entry.shard.index()].push(id);
+            let mut begin = |shard: ShardId| {
+                slots[shard.index()].push(id);
+                Stay { shard, slot: slots[shard.index()].len() - 1, epoch }
+            };
+            if at == homes.len() {
+                let present = begin(entry.shard);
+                homes.push(Homes { present, stays: [present].into(), copy: None });
+            } else if homes[at].present.shard != entry.shard {
+                let copy = homes[at].copy.filter(|it| it.shard == entry.shard);
+                let present = Stay { epoch, ..copy.unwrap_or_else(|| begin(entry.shard)) };
+                let stays = homes[at].stays.iter().copied().chain([present]).collect();
+                homes[at] = Homes { present, stays, copy: None };
+            }
+            if homes[at].copy.map(|it| it.shard) != membership.destination {
+                homes[at].copy = membership.destination.map(begin);
+            }
+        }
+        Self {
+            homes,
+            slots: shared(slots, &self.slots),
+            residents: shared(residents, &self.residents),
+        }
+    }
+
+    pub fn shard_count(&self) -> usize {
+        self.slots.len()
+    }
+}
+
+fn shared(
+    lists: Vec<Vec<CooperativeId>>,
+    before: &[Arc<[CooperativeId]>],
+) -> Vec<Arc<[CooperativeId]>> {
+    let share = |(shard, now): (usize, Vec<_>)| {
+        before.get(shard).filter(|it| it[..] == now).cloned().unwrap_or_else(|| now.into())
+    };
+    lists.into_iter().enumerate().map(share).collect()
+}
+
+impl Directory {
+    /// Where a cooperative's accounts are, if there is such a cooperative.
+    #[inline]
+    pub fn shard_of(&self, id: CooperativeId) -> Option<ShardId> {
+        self.homes(id).map(|it| it.present.shard)
+    }
+
+    /// The cooperatives that live on a shard, ascending.
+    pub fn residents(&self, shard: ShardId) -> &[CooperativeId] {
+        self.placement.residents.get(shard.index()).map_or(&[], AsRef::as_ref)
+    }
+
+    /// The cooperative of each of a shard's slots. It may have left, or be there only as a copy.
+    pub fn slots(&self, shard: ShardId) -> &[CooperativeId] {
+        self.placement.slots.get(shard.index()).map_or(&[], AsRef::as_ref)
+    }
+
+    /// The slot of a cooperative that lives on `shard`.
+    #[inline]
+    pub fn slot(&self, shard: ShardId, id: CooperativeId) -> Option<usize> {
+        self.homes(id).filter(|it| it.present.shard == shard).map(|it| it.present.slot)
+    }
+
+    /// A shard's residents, ascending, each after its slot.
+    pub fn resident_slots(&self, shard: ShardId) -> impl Iterator<Item = (usize, CooperativeId)> {
+        self.residents(shard).iter().filter_map(move |&id| Some((self.slot(shard, id)?, id)))
+    }
+
+    /// Where a cooperative has lived, oldest first. The last is its present stay.
+    pub fn stays(&self, id: CooperativeId) -> &[Stay] {
+        self.homes(id).map_or(&[], |it| &it.stays)
+    }
+
+    /// Whether a cooperative lives on `shard`, or has done so.
+    pub fn has_lived_on(&self, shard: ShardId, id: CooperativeId) -> bool {
+        self.stays(id).iter().any(|stay| stay.shard == shard)
+    }
+
+    /// Where a cooperative is being copied to, if anywhere.
+    pub fn copy_of(&self, id: CooperativeId) -> Option<Stay> {
+        self.homes(id)?.copy
+    }
+
+    #[inline]
+    fn homes(&self, id: CooperativeId) -> Option<&Homes> {
+        self.placement.homes.get(id.0 as usize)
+    }
+}
+
+impl Change {
+    fn moved(&self) -> Option<CooperativeId> {
+        if let Self::Move { cooperative } = *self { Some(cooperative) } else { None }
+    }
+}
+
+impl Amendment {
+    /// The cooperatives that it moves, unless it has a flaw.
+    pub fn moved(&self) -> impl Iterator<Item = CooperativeId> + Clone {
+        self.changes.iter().filter_map(Change::moved)
+    }
+}
+
+impl Network {
+    /// One shard decides when a move takes effect, and so must have all that the amendment is about.
+    pub(crate) fn check_moves(&self, changes: &[Change]) -> Result<(), String> {
+        let sources = changes.iter().filter_map(Change::moved).map(|it| self.shard_of(it));
+        let sources = Vec::from_iter(sources);
+        if !self.has_format_3() && changes.iter().any(|it| matches!(it, Change::Copy { .. })) {
+            Err("a copy needs format 3 to be in force".to_owned())
+        } else if !sources.is_empty() && sources.len() < changes.len() {
+            Err("an amendment that moves a cooperative can do nothing else".to_owned())
+        } else if sources.len() > MAX_MOVED || sources.iter().any(|it| *it != sources[0]) {
+            Err(format!("an amendment moves at most {MAX_MOVED} cooperatives, all from one shard"))
+        } else {
+            Ok(())
+        }
+    }
+}
