@@ -34,6 +34,9 @@ const WINDOW_FULL: &str = "window_full";
 
 /// A connection to a whole network, for some cooperatives, the auditor, or both. Clones share it.
 ///
+/// Each call goes to its cooperative's shard, which passes on the other shards' proofs. A shard sends a link the decisions of all its
+/// cooperatives, so a busy program should have one client for each shard.
+///
 /// Submissions, lookups, reads and status questions start when they are called, not when their
 /// future is first polled, and dropping the future does not call a request back.
 #[derive(Clone)]
@@ -209,8 +212,7 @@ impl Client {
         self.shared.sightings.latest(shard)
     }
 
-    /// Dials and follows the shards that it talks to, so that no request waits for a handshake. If its
-    /// cooperatives share a home, that is the only one.
+    /// Dials and follows its cooperatives' shards, so that no request waits for a handshake. For the auditor those are all.
     pub fn warm_up(&self) {
         self.start(|core, now| core.warm_up(now));
     }

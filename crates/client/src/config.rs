@@ -24,7 +24,7 @@ pub struct Config {
     pub headers: Vec<Certified>,
     /// Where those two are kept for the next client. Every answer waits for it.
     pub keeper: Option<Arc<dyn Keeper>>,
-    /// Whether a client whose cooperatives share a home keeps a link to each replica there, so that one
+    /// Whether the client keeps a link to each replica of its cooperatives' shards, so that one
     /// which starts is shown the latest header before it votes. Any client shows that when it connects.
     pub stands_witness: bool,
     /// Whether [`Client::coalesce_wakeups`](crate::Client::coalesce_wakeups) has any effect. It takes a second file for each link.

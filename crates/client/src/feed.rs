@@ -270,7 +270,7 @@ impl Feed {
     fn renew_standing_question(&mut self, now: Moment) {
         if self.renewals.1 <= now
             && self.is_up_to_date()
-            && let Some(relay) = self.client.shared.with_core(|core, _| core.relay())
+            && let Some(relay) = self.client.shared.with_core(|core, _| core.relay(self.shard))
             && self.standing.is_none_or(|(replica, _)| replica != relay)
         {
             self.renewals = (self.renewals.0 + 1, now + TURN);

@@ -56,13 +56,9 @@ impl Rights {
         self.auditor || self.cooperatives.contains(&cooperative)
     }
 
-    /// The one shard that the client talks to, if its cooperatives share a home. That shard passes on
-    /// the others' proofs. The auditor, and a client of several homes, follow each shard themselves.
-    pub fn only_home(&self, network: &Network) -> Option<ShardId> {
-        let mut homes = self.cooperatives.iter().map(|&each| network.shard_of(each));
-        let first = homes.next()?;
-        let is_shared = homes.all(|home| home == first);
-        first.filter(|_| is_shared && !self.auditor)
+    /// The shards of its cooperatives.
+    pub fn homes(&self, network: &Network) -> BTreeSet<ShardId> {
+        self.cooperatives.iter().filter_map(|&each| network.shard_of(each)).collect()
     }
 }
 

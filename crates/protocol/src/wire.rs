@@ -66,8 +66,8 @@ pub enum ToReplica {
     /// Asks whether an id whose home is this shard is still unused. A lookup of one gets no answer.
     IsUnused(Serial, RequestKey),
     /// Starts or stops the passing on of other shards' proofs of the commits that this shard makes
-    /// for this client's cooperatives. A client that talks only to its home also gets those of any
-    /// recent commit that it looks up.
+    /// for this client's cooperatives. A client also gets those of any recent commit of its own
+    /// that it looks up.
     Relay(bool),
     /// Says that a certificate which this replica passed on was false.
     Distrust,

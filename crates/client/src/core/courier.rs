@@ -125,7 +125,7 @@ struct Trip {
 impl Trip {
     fn new(attempt: Attempt, from: Moment, routes: &mut Routes) -> Self {
         let advances = routes.progress(attempt.frame.home).advances;
-        let pause = first_pause(routes.timing()) + routes.leeway(2);
+        let pause = first_pause(routes.timing()) + routes.leeway(attempt.frame.home, 2);
         Self {
             attempt,
             sent: ReplicaSet::default(),
@@ -357,7 +357,12 @@ impl Courier {
         });
         let (from, to) = untimed.min_by_key(|&(from, _)| from)?;
         let at = from.max(now);
-        Some(Departure { to, at, late: late.map(|it| at + it + routes.leeway(2)), due_ms: None })
+        Some(Departure {
+            to,
+            at,
+            late: late.map(|it| at + it + routes.leeway(self.home, 2)),
+            due_ms: None,
+        })
     }
 
     /// Sends a proposer every frame that has a copy to come, and that it has not had.

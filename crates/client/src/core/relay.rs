@@ -1,4 +1,4 @@
-//! Which replica of home passes on the other shards' proofs, for a client that talks only to its home.
+//! Which replica of home passes on the other shards' proofs.
 //!
 //! A relay takes its proofs from its own site, so the nearest replica is the best. While the client is in
 //! use it pings all of home now and then, and the first to answer becomes the relay if it is clearly
@@ -11,7 +11,7 @@
 use std::time::Duration;
 
 use tallyport_protocol::{
-    REPLICAS, ReplicaId, ShardId, Timing,
+    REPLICAS, ReplicaId, Timing,
     wire::{Serial, WARY_FOR},
 };
 
@@ -29,7 +29,6 @@ const LONGEST_BAR: Duration = Duration::from_secs(128);
 const WARNING_TIME: Duration = Duration::from_secs(2);
 
 pub struct Relay {
-    pub home: ShardId,
     /// The relay, and since when.
     holder: Option<(ReplicaId, Moment)>,
     /// How much sooner than the relay a replica must answer to be nearer. Zero in a network of one site.
@@ -66,9 +65,9 @@ pub enum Verdict {
 }
 
 impl Relay {
-    pub fn new(home: ShardId, timing: &Timing) -> Self {
+    pub fn new(timing: &Timing) -> Self {
         let margin = Duration::from_millis(timing.crossing_ms());
-        Self { home, holder: None, margin, survey: Survey::default(), records: Default::default() }
+        Self { holder: None, margin, survey: Survey::default(), records: Default::default() }
     }
 
     pub fn holder(&self) -> Option<ReplicaId> {
@@ -92,13 +91,14 @@ impl Relay {
         true
     }
 
-    /// Notes that a replica of home is no longer followed.
-    pub fn lost(&mut self, replica: ReplicaId) {
-        self.holder.take_if(|(holder, _)| *holder == replica);
+    /// Notes that a replica of home is no longer followed. Returns whether it was the relay.
+    pub fn lost(&mut self, replica: ReplicaId) -> bool {
+        self.holder.take_if(|(holder, _)| *holder == replica).is_some()
     }
 
     /// Notes that the link to a replica of home has closed, so that it has forgotten any warning.
     pub fn left(&mut self, replica: ReplicaId) {
+        self.lost(replica);
         self.records[usize::from(replica.index)].warned = None;
     }
 
@@ -110,11 +110,7 @@ impl Relay {
     /// Takes the answer to a ping. Returns a replica that has proved to be nearer than the relay.
     pub fn pong(&mut self, now: Moment, from: ReplicaId, serial: Serial) -> Option<ReplicaId> {
         let (holder, survey) = (self.holder(), &mut self.survey);
-        if from.shard != self.home
-            || serial != survey.serial
-            || survey.is_over
-            || self.margin.is_zero()
-        {
+        if serial != survey.serial || survey.is_over || self.margin.is_zero() {
             return None;
         }
         if holder == Some(from) {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, mem, sync::Arc};
 
 use tallyport_net::Credentials;
 use tallyport_protocol::{
-    CooperativeId, Frame, LiveNetwork, Network, SecretKey, ShardId, SignedRequest, Tagger,
+    CooperativeId, Frame, LiveNetwork, Network, SecretKey, SignedRequest, Tagger,
 };
 
 pub struct Signer {
@@ -57,9 +57,8 @@ impl Signer {
         self.credentials.cooperatives.keys()
     }
 
-    /// The shard of each cooperative that it signs for.
-    pub fn homes(&self, network: &Network) -> impl Iterator<Item = ShardId> {
-        self.cooperatives().filter_map(|&it| network.shard_of(it))
+    pub fn signs_for(&self, cooperative: CooperativeId) -> bool {
+        self.credentials.cooperatives.contains_key(&cooperative)
     }
 
     /// Makes a frame of some requests of one of its cooperatives.

@@ -1,4 +1,4 @@
-//! The links of a client that talks only to its home, to replicas of other shards.
+//! A client's links to replicas of shards that are not its home.
 //!
 //! When a shard stalls, every client finds its proofs overdue at once. So a client has only [`LINKS`]
 //! such links, shards queue for them, and a link is kept for a while before it makes room for another.

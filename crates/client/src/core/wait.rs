@@ -1,16 +1,16 @@
 //! One call's wait for its [proofs](super::proofs): whom it asks for those that are overdue, and when.
 //!
-//! Decisions come unasked, from the followed replicas of each shard or from the [relay](super::relay). Until
+//! Decisions come unasked, from the followed replicas of home, of which the [relay](super::relay) brings the other shards'. Until
 //! home has decided a submission, the [courier](super::courier) does the asking. Otherwise one more replica
 //! is asked, then f at a time at growing intervals, as far as the shard's [progress](super::progress) allows.
 //! The other shards' turn comes after home's, since until home commits they have nothing to say.
 //!
-//! | A client talks only to its home, and the commit is | For the other shards' proofs, it |
+//! | The commit is | For the other shards' proofs, it |
 //! |---|---|
 //! | Recent | Waits for its relay |
 //! | Recent, and a proof is overdue | Asks other replicas of home, which then fetch the proofs |
 //! | Overdue for [`DIAL_AFTER`], or overdue and older than its call | Also asks the other shard itself, when it has a [link](super::visits) to spare |
-//! | Older than its call, and over [`RECENT`] old | Asks only the other shards, all at once |
+//! | Older than its call and over [`RECENT`] old, or not of the client's own cooperatives | Asks only the other shards, all at once |
 //! | Across more shards than there are links, and overdue for [`RECENT`] | Also asks the other shards, all at once |
 //!
 //! Replicas relay only from memory, and a commit leaves that when its segment ends, however young it is.
@@ -67,6 +67,8 @@ pub enum Call {
     /// A submission whose decision may be older than the call, so that no followed replica will send it.
     Repeat,
     Lookup,
+    /// The auditor's lookup of an id whose key it lacks. No replica relays for it.
+    Inquiry,
 }
 
 pub struct Wait {
@@ -114,7 +116,7 @@ struct Relayed {
 }
 
 impl Wait {
-    /// Begins a wait, and follows the shards that it needs. A lookup is sent at once.
+    /// Begins a wait, and follows its home. A lookup is sent at once.
     pub fn begin(
         now: Moment,
         (call, key, home): (Call, RequestKey, ShardId),
@@ -123,7 +125,7 @@ impl Wait {
         patience: Duration,
         routes: &mut Routes,
     ) -> Box<Self> {
-        proofs.lacking().for_each(|shard| routes.follow(now, shard));
+        routes.follow(now, home);
         let place = (call == Call::New).then(|| (home, routes.progress(home).expect(now)));
         let mut wait = Box::new(Self {
             key,
@@ -141,23 +143,21 @@ impl Wait {
             talks: BTreeMap::new(),
             relayed: None,
         });
-        if call == Call::Lookup {
+        if wait.is_lookup() {
             for replica in routes.followed(home).into_iter().flatten() {
                 wait.talk(home).asked.insert(replica);
                 routes.outbox.lookup(replica, key);
             }
             wait.sleep_until(now + overdue_after(routes.timing()));
-        } else if routes.stays_home() {
-            let late = now + Duration::from_millis(routes.timing().decision_delay_ms());
-            wait.due = (late + routes.leeway(SLOW_BLOCKS)).min(wait.deadline);
         } else {
-            wait.due = wait.deadline;
+            let late = now + Duration::from_millis(routes.timing().decision_delay_ms());
+            wait.due = (late + routes.leeway(home, SLOW_BLOCKS)).min(wait.deadline);
         }
         wait
     }
 
     pub fn is_lookup(&self) -> bool {
-        self.call == Call::Lookup
+        matches!(self.call, Call::Lookup | Call::Inquiry)
     }
 
     pub fn is_dropped_lookup(&self) -> bool {
@@ -197,16 +197,12 @@ impl Wait {
         let turns = self.proofs.lacking().filter(|_| is_new);
         self.places = turns.map(|shard| (shard, routes.progress(shard).expect(now))).collect();
         (self.asked_at, self.retries) = (now, 0);
-        if !routes.stays_home() {
-            self.sleep_until(now + overdue_after(routes.timing()));
-            if !is_new {
-                self.chase(now, &Vec::from_iter(self.proofs.lacking()), routes);
-            }
-            return;
-        }
-
         let age_ms = routes.date_ms(now).saturating_sub(commit.finality.header().time_ms);
-        let age = Duration::from_millis(if is_new { 0 } else { age_ms });
+        let age = match self.call {
+            Call::New => Duration::ZERO,
+            Call::Repeat | Call::Lookup => Duration::from_millis(age_ms),
+            Call::Inquiry => Duration::MAX,
+        };
         let (is_old, is_wide) =
             (age > RECENT, usize::from(commit.proof.decision.shards) > 1 + LINKS);
         self.relayed = Some(Relayed {
@@ -223,7 +219,7 @@ impl Wait {
             patience = patience.max(routes.visits.dial_time() + INTERVAL_STEP);
             self.chase_relayed(now, routes);
         }
-        self.sleep_until(now + patience + routes.leeway(SLOW_BLOCKS));
+        self.sleep_until(now + patience + routes.leeway(self.home, SLOW_BLOCKS));
     }
 
     /// Asks again for what is overdue, and sets when it is next due. Returns the shards to which it needs a link.
@@ -235,7 +231,7 @@ impl Wait {
             let is_overtaken =
                 self.place(self.home).is_some_and(|it| routes.progress(self.home).is_overtaken(it));
             if self.abroad.is_empty() || !is_overtaken {
-                routes.alert(now);
+                routes.alert(now, self.home);
             }
             self.due = self.deadline;
             return Vec::new();
@@ -252,7 +248,7 @@ impl Wait {
         }
         self.talks.values_mut().for_each(|talk| talk.doubted = ReplicaSet::default());
         let unlinked = self.chase_relayed(now, routes).unwrap_or_else(|| {
-            self.chase(now, &turns, routes);
+            self.chase_home(now, routes);
             Vec::new()
         });
         (self.asked_at, self.retries) = (now, self.retries + 1);
@@ -263,14 +259,12 @@ impl Wait {
         unlinked
     }
 
-    /// Asks further replicas of these shards.
-    fn chase(&mut self, now: Moment, shards: &[ShardId], routes: &mut Routes) {
-        for &shard in shards {
-            routes.follow(now, shard);
-            // One at a time, two liars would cost two of the long intervals.
-            for _ in 0..if self.retries == 0 { 1 } else { FAULTS } {
-                self.ask_next(now, shard, routes);
-            }
+    /// Asks further replicas of home.
+    fn chase_home(&mut self, now: Moment, routes: &mut Routes) {
+        routes.follow(now, self.home);
+        // One at a time, two liars would cost two of the long intervals.
+        for _ in 0..if self.retries == 0 { 1 } else { FAULTS } {
+            self.ask_next(now, self.home, routes);
         }
     }
 
@@ -286,7 +280,7 @@ impl Wait {
             if shard == home || is_unrationed {
                 // Of the first replica and the next f, one is correct.
                 let count = if is_first && asked.len() == 0 { 1 } else { FAULTS };
-                if let Some(relay) = routes.relay().filter(|_| is_first && shard == home) {
+                if let Some(relay) = routes.relay(home).filter(|_| is_first && shard == home) {
                     asked.insert(relay);
                 }
                 for _ in 0..count {

@@ -34,8 +34,6 @@ pub struct Waits {
     /// Only ever searched, so its order decides nothing.
     by_key: HashMap<RequestKey, Few<DefaultKey>>,
     schedule: BTreeSet<(Moment, WaitId)>,
-    /// For each shard that is followed.
-    involved: BTreeMap<ShardId, Roll>,
     /// The shards that wait for a [link](super::visits), the next one first, each with the waits that need it.
     visit_queue: Vec<(ShardId, BTreeSet<WaitId>)>,
     leftovers: Leftovers,
@@ -54,22 +52,14 @@ struct Slot {
     is_shed: bool,
 }
 
-/// The waits that involve one shard. Those that have ended are cleared out whenever it has doubled.
-#[derive(Default)]
-struct Roll {
-    ids: Vec<WaitId>,
-    clear_at: usize,
-}
-
 impl Waits {
     pub fn new(network: LiveNetwork, window_size: usize) -> Self {
-        let (waits, schedule, involved, visit_queue, leftovers, windows, by_key, lookups) =
+        let (waits, schedule, visit_queue, leftovers, windows, by_key, lookups) =
             Default::default();
         Self {
             network,
             waits,
             schedule,
-            involved,
             visit_queue,
             leftovers,
             windows,
@@ -109,23 +99,14 @@ impl Waits {
     }
 
     /// Takes a wait that has begun.
-    pub fn add(&mut self, wait: Box<Wait>, routes: &Routes) -> WaitId {
+    pub fn add(&mut self, wait: Box<Wait>) -> WaitId {
         if wait.is_lookup() {
             self.lookups += 1;
         } else {
             self.window(wait.key.submitter).enter(wait.key.id, &wait.abroad);
         }
         let id = (wait.key, self.waits.insert(Slot { wait, needs_home: true, is_shed: false }));
-        let wait = &self.waits[id.1].wait;
-        for &shard in wait.abroad.iter().chain([&wait.home]).filter(|&&it| !routes.is_abroad(it)) {
-            let Roll { ids, clear_at } = self.involved.entry(shard).or_default();
-            if ids.len() >= *clear_at {
-                ids.retain(|id| self.waits.contains_key(id.1));
-                *clear_at = 2 * ids.len() + 64;
-            }
-            ids.push(id);
-        }
-        self.schedule.insert((wait.due, id));
+        self.schedule.insert((self.waits[id.1].wait.due, id));
         self.by_key.entry(id.0).or_default().push(id.1);
         id
     }
@@ -261,9 +242,7 @@ impl Waits {
         {
             let wait = &mut self.waits[id.1].wait;
             if wait.deadline <= now {
-                if routes.stays_home() {
-                    self.leftovers.keep(id.0, &wait.proofs);
-                }
+                self.leftovers.keep(id.0, &wait.proofs);
                 self.remove(id).end();
                 continue;
             }
@@ -322,13 +301,11 @@ impl Waits {
 
     /// Asks newly followed replicas for what their predecessors may have failed to send.
     fn ask_replacements(&self, routes: &mut Routes) {
-        for (shard, replicas) in routes.take_replacements() {
-            let (ids, relay) = (self.involved.get(&shard).into_iter(), routes.relay());
-            for Slot { wait, .. } in
-                ids.flat_map(|it| &it.ids).filter_map(|id| self.waits.get(id.1))
-            {
+        for (home, replicas) in routes.take_replacements() {
+            let relay = routes.relay(home);
+            for Slot { wait, .. } in self.waits.values().filter(|it| it.wait.home == home) {
                 let able =
-                    replicas.iter().filter(|&&it| wait.proofs.lacks(shard) || Some(it) == relay);
+                    replicas.iter().filter(|&&it| wait.proofs.lacks(home) || Some(it) == relay);
                 able.for_each(|&replica| routes.outbox.lookup(replica, wait.key));
             }
         }

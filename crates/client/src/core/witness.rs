@@ -29,8 +29,8 @@ const BRIEFING_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Witness {
-    /// The shard for which it stands witness.
-    home: Option<ShardId>,
+    /// The shards for which it stands witness.
+    homes: BTreeSet<ShardId>,
     sightings: Sightings,
     /// The links that the rest of the client has used since they last closed.
     used: BTreeSet<ReplicaId>,
@@ -41,8 +41,8 @@ pub struct Witness {
 }
 
 impl Witness {
-    pub fn new(home: Option<ShardId>, sightings: Sightings) -> Self {
-        Self { home, sightings, ..Self::default() }
+    pub fn new(homes: BTreeSet<ShardId>, sightings: Sightings) -> Self {
+        Self { homes, sightings, ..Self::default() }
     }
 
     /// Takes a verified header.
@@ -120,7 +120,7 @@ impl Witness {
 
     fn owe(&mut self, replica: ReplicaId) {
         if let Some(latest) = self.sightings.latest(replica.shard)
-            && self.home == Some(replica.shard)
+            && self.homes.contains(&replica.shard)
         {
             self.owed.entry(replica).or_insert((latest, Moment::ZERO));
         }

@@ -30,18 +30,36 @@ async fn follow_home(stage: &Stage) -> [ReplicaId; 2] {
     stage.heard_after(1).await.followed(HOME).try_into().unwrap()
 }
 
+/// The same after 100 ms, which is late. So a second replica stays followed.
+async fn commit_late(stage: &Stage, height: u64, deliverers: &[ReplicaId]) {
+    let request = stage.transfer(&[0]);
+    let call = stage.client.submit(request.clone());
+    pass(100).await;
+    for &from in deliverers {
+        stage.say(from, stage.shards.commit(HOME, height, &request));
+    }
+    call.await.unwrap();
+}
+
+/// Returns the relay, and the replica that is followed beside it once block 1 has been late.
+async fn follow_two(stage: &Stage) -> [ReplicaId; 2] {
+    let [relay, _] = follow_home(stage).await;
+    commit_late(stage, 1, &[relay]).await;
+    [relay, *stage.heard_after(0).await.followed(HOME).last().unwrap()]
+}
+
 fn sorted(replicas: impl IntoIterator<Item = ReplicaId>) -> BTreeSet<ReplicaId> {
     replicas.into_iter().collect()
 }
 
 #[tokio::test(start_paused = true)]
-async fn two_replicas_of_each_shard_involved_are_followed_before_the_request_is_sent() {
+async fn two_replicas_of_home_and_no_others_are_followed_before_the_request_is_sent() {
     let stage = Stage::new();
     let request = stage.transfer(&[2]);
     drop(stage.client.submit(request.clone()));
     let heard = stage.heard_after(1).await;
-    assert_eq!([0, 1, 2].map(|shard| heard.followed(ShardId(shard)).len()), [2, 0, 2]);
-    assert!(heard.0[..4].iter().all(|(_, message)| *message == ToReplica::Follow(true)));
+    assert_eq!([0, 1, 2].map(|shard| heard.followed(ShardId(shard)).len()), [2, 0, 0]);
+    assert!(heard.0[..2].iter().all(|(_, message)| *message == ToReplica::Follow(true)));
     assert_eq!(heard.submitted(&request), [leader(1)]);
 }
 
@@ -164,38 +182,37 @@ async fn a_followed_replica_that_leaves_is_replaced_and_what_it_owed_is_looked_u
     let stage = Stage::new();
     let request = stage.transfer(&[1]);
     drop(stage.client.submit(request.clone()));
-    let followed = stage.heard_after(1).await.followed(ShardId(1));
+    let followed = stage.heard_after(1).await.followed(HOME);
     stage.kill(followed[0]);
     let heard = stage.heard_after(5).await;
-    let [replacement] = heard.followed(ShardId(1))[..] else { panic!("one takes its place") };
+    let [replacement] = heard.followed(HOME)[..] else { panic!("one takes its place") };
     assert!(!followed.contains(&replacement));
-    assert_eq!(heard.looked_up(&request), [replacement]);
+    assert_eq!(sorted(heard.looked_up(&request)), sorted([followed[1], replacement]));
 }
 
 #[tokio::test(start_paused = true)]
 async fn a_followed_replica_is_replaced_when_it_is_silent_but_not_when_it_is_second() {
     let stage = Stage::new();
-    let [quick, slow] = follow_home(&stage).await;
+    let [quick, slow] = follow_two(&stage).await;
     let unfollowed = async |heights: std::ops::Range<u64>, deliverers: &[ReplicaId]| {
         for height in heights {
-            commit(&stage, height, deliverers).await;
-            pass(100).await;
+            commit_late(&stage, height, deliverers).await;
         }
         let heard = stage.heard_after(1).await;
         (heard.by(|message| *message == ToReplica::Follow(false)), heard.followed(HOME).len())
     };
-    assert_eq!(unfollowed(1..10, &[quick, slow]).await, (vec![], 0));
+    assert_eq!(unfollowed(2..10, &[quick, slow]).await, (vec![], 0));
     assert_eq!(unfollowed(10..14, &[quick]).await, (vec![slow], 1));
 }
 
 #[tokio::test(start_paused = true)]
 async fn both_followed_replicas_are_replaced_when_only_a_third_delivers() {
     let stage = Stage::new();
-    let followed = follow_home(&stage).await;
+    let followed = follow_two(&stage).await;
     let third = HOME.replicas().find(|replica| !followed.contains(replica)).unwrap();
-    for height in 1..=2 {
-        commit(&stage, height, &[third]).await;
-        pass(300).await;
+    for height in 2..=3 {
+        commit_late(&stage, height, &[third]).await;
+        pass(200).await;
     }
     let heard = stage.heard_after(1).await;
     assert_eq!(heard.by(|message| *message == ToReplica::Follow(false)), followed);
@@ -213,7 +230,8 @@ async fn two_followed_replicas_that_send_every_block_and_nothing_of_use_are_repl
         pass(100).await;
     }
     let heard = stage.heard_after(1).await;
-    assert_eq!(heard.by(|message| *message == ToReplica::Follow(false))[..2], followed);
+    let unfollowed = heard.by(|message| *message == ToReplica::Follow(false));
+    assert_eq!(sorted(unfollowed.into_iter().take(2)), sorted(followed));
 }
 
 #[tokio::test(start_paused = true)]
@@ -246,7 +264,10 @@ async fn a_dead_shard_draws_few_frames_and_is_used_again_when_it_returns() {
         pass(5).await;
     }
     // Each replica is tried about once a second, with a follow, a batch and a lookup.
-    let frames = stage.heard_after(0).await.0.len();
+    let heard = stage.heard_after(0).await;
+    let appointments = heard.by(|message| *message == ToReplica::Relay(true)).len();
+    assert!(appointments <= heard.followed(HOME).len());
+    let frames = heard.0.len() - appointments;
     assert!(frames <= 6 * REPLICAS * 3, "{frames} frames");
 
     stage.revive_all();

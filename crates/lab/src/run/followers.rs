@@ -3,13 +3,14 @@
 use std::{collections::BTreeMap, fmt, thread, time::Duration};
 
 use anyhow::{Context, Result};
-use futures::future::{join_all, try_join_all};
+use futures::future::{JoinAll, join_all, try_join_all};
 use serde::Serialize;
 use tallyport::folder::NetworkFolder;
 use tallyport_client::{Client, Error, Heights, unix_ms};
 use tallyport_protocol::{self as protocol, CooperativeId};
 use tokio::{
     sync::{oneshot, watch},
+    task::JoinHandle,
     time::sleep,
 };
 
@@ -73,13 +74,12 @@ impl Followers {
 
     /// Starts, on the current runtime, those of these cooperatives' feeds that nobody follows yet.
     /// The future resolves when they have all ended.
-    pub fn host(
+    pub fn host<'a>(
         &mut self,
-        client: &Client,
-        cooperatives: Vec<CooperativeId>,
-    ) -> impl Future<Output = ()> + use<> {
+        cooperatives: impl Iterator<Item = (CooperativeId, &'a Client)>,
+    ) -> JoinAll<JoinHandle<()>> {
         let mut tasks = Vec::new();
-        for cooperative in cooperatives {
+        for (cooperative, client) in cooperatives {
             let Some(cursor) = self.unhosted.remove(&cooperative) else { continue };
             let (client, end) = (client.clone(), self.end.subscribe());
             let (done, is_done) = oneshot::channel();
@@ -88,7 +88,7 @@ impl Followers {
                 let _ = done.send(follow(&client, cooperative, cursor, end).await);
             }));
         }
-        async { drop(join_all(tasks).await) }
+        join_all(tasks)
     }
 
     /// Starts every feed at its cooperative's gateway, on a thread of their own.

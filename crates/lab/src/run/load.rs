@@ -1,7 +1,7 @@
-//! Spreads a trace over several clients, each on a thread of its own, and starts them together.
+//! Spreads a trace over several threads, and starts them together.
 //!
-//! A client hosts whole cooperatives, so a cooperative's reads follow its own commits. It hosts
-//! whole shards of them where it can, so a shard's requests travel in as few packets as may be.
+//! A thread hosts whole cooperatives, so a cooperative's reads follow its own commits. It hosts whole shards of them
+//! where it can, each with one client, so a shard's requests travel in as few packets as may be.
 //! Where cooperatives have gateways, those are the clients, and each thread has a [`Caller`].
 
 use std::{
@@ -37,7 +37,7 @@ use crate::{
     trace::{Action, Op, Trace},
 };
 
-/// Each client checks every shard's certificates for itself, so there are no more than needed.
+/// What one thread is given, with room to spare.
 const OPERATIONS_PER_CLIENT_PER_S: usize = 9_000;
 
 /// Long enough to ride out any scheduled outage.
@@ -84,7 +84,9 @@ impl Load {
                 own.cooperatives.extend(idle.map(|id| (id, keys.cooperatives[&id].clone())));
                 let hosted = Vec::from_iter(own.cooperatives.keys().copied());
                 let player = Player::connect(folder.network(), own, keys.clone(), &config)?;
-                let following = followers.as_mut().map(|all| all.host(player.client(), hosted));
+                let hosted =
+                    hosted.into_iter().filter_map(|id| Some((id, player.client(id).ok()?)));
+                let following = followers.as_mut().map(|all| all.host(hosted));
                 (player, OptionFuture::from(following))
             };
             let cues = Cue::all(trace.clone(), ops);
@@ -271,6 +273,6 @@ fn credentials_for(trace: &Trace, ops: &[Op], keys: &Credentials) -> Credentials
         Action::Read { account, by } => account.cooperative != by,
         _ => false,
     });
-    let auditor = keys.auditor.clone().filter(|_| reads_others || cooperatives.is_empty());
+    let auditor = keys.auditor.clone().filter(|_| reads_others);
     Credentials { cooperatives, auditor }
 }

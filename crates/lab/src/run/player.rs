@@ -1,7 +1,7 @@
-//! Plays one client's share of a trace. A player that cannot keep up refuses what has grown stale.
+//! Plays one thread's share of a trace. A player that cannot keep up refuses what has grown stale.
 
 use std::{
-    collections::{HashMap, hash_map::Entry},
+    collections::{BTreeMap, HashMap, hash_map::Entry},
     sync::Arc,
     time::Duration,
 };
@@ -12,7 +12,7 @@ use futures::{
     future::{Either, join_all},
 };
 use tallyport_client::{Client, Config, Credentials, Error};
-use tallyport_protocol::{Network, ShardId, SignedRequest};
+use tallyport_protocol::{CooperativeId, Network, ShardId, SignedRequest};
 
 use super::{
     clock::RunClock,
@@ -28,7 +28,8 @@ use crate::{
 const STALE_AFTER: Duration = Duration::from_secs(2);
 
 pub struct Player {
-    client: Client,
+    /// One for the cooperatives of each shard, as a provider's gateway has.
+    clients: BTreeMap<ShardId, Client>,
     /// It has every cooperative's key, as co-payers would. It never connects, or the shards would
     /// send it every cooperative's decisions.
     signer: Client,
@@ -43,22 +44,29 @@ impl Player {
         all: Credentials,
         config: &Config,
     ) -> Result<Self> {
-        Ok(Self {
-            client: Client::connect(network.clone(), own, config.clone())?,
-            signer: Client::connect(network.clone(), all, config.clone())?,
-            kept: HashMap::new(),
-        })
+        let mut clients = BTreeMap::new();
+        for home in own.rights().homes(network) {
+            let mut keys = own.clone();
+            keys.cooperatives.retain(|&id, _| network.shard_of(id) == Some(home));
+            clients.insert(home, Client::connect(network.clone(), keys, config.clone())?);
+        }
+        let signer = Client::connect(network.clone(), all, config.clone())?;
+        Ok(Self { clients, signer, kept: HashMap::new() })
     }
 
-    pub fn client(&self) -> &Client {
-        &self.client
+    /// The client of one of its cooperatives.
+    pub fn client(&self, cooperative: CooperativeId) -> Result<&Client, Error> {
+        let home = self.signer.network().shard_of(cooperative);
+        home.and_then(|it| self.clients.get(&it)).ok_or(Error::NoKey(cooperative))
     }
 
-    /// Returns when every replica that is up has answered once.
+    /// Returns when every replica of its shards that is up has answered once.
     pub async fn warm_up(&self) {
-        self.client.warm_up();
-        let replicas = self.client.network().shards().flat_map(ShardId::replicas);
-        join_all(replicas.map(|replica| self.client.status(replica))).await;
+        self.clients.values().for_each(Client::warm_up);
+        let ask = |(home, client): (&ShardId, &Client)| {
+            Vec::from_iter(home.replicas().map(|replica| client.status(replica)))
+        };
+        join_all(self.clients.iter().flat_map(ask)).await;
     }
 
     /// Takes each cue when it is next, and gives each record to `keep` as soon as there is one.
@@ -74,15 +82,16 @@ impl Player {
     /// Sends an operation at once, and returns the wait for its record.
     pub fn send(&mut self, cue: Cue, clock: RunClock) -> impl Future<Output = Record> + use<> {
         let record = move |sent_us| Record::new(cue.op, sent_us, clock.now_us(), Outcome::Unknown);
-        if let Action::Read { account, .. } = cue.action {
+        if let Action::Read { account, by } = cue.action {
             let sent_us = clock.now_us();
-            let answer = self.client.balance(account_id(account));
+            let asked = self.client(CooperativeId(by)).map(|it| it.balance(account_id(account)));
+            let answer = async { asked?.await };
             return Either::Left(answer.map(move |answer| with_balance(record(sent_us), answer)));
         }
         let overdue = Duration::from_micros(clock.now_us().saturating_sub(cue.at_us));
         let signed = self.signed(&cue, overdue >= STALE_AFTER);
         let sent_us = clock.now_us();
-        let submitted = signed.map(|request| self.client.submit(request));
+        let submitted = signed.and_then(|it| Ok(self.client(it.request.key.submitter)?.submit(it)));
         let answer = async { submitted?.await };
         Either::Right(answer.map(move |answer| with_decision(record(sent_us), answer)))
     }

@@ -242,15 +242,13 @@ impl Service {
         let is_gaining = has_advanced || found.len() + absent.len() + pruned.len() > 0;
         found.retain(|(finality, _)| !cx.history.may_replace(finality));
         if search.reach == Reach::Memory
-            && self
-                .sessions
-                .get(&client)
-                .is_some_and(|session| session.rights.only_home(&cx.host.network).is_some())
+            && let Some(Session { rights, .. }) = self.sessions.get(&client)
         {
             let bodies =
                 BTreeMap::from_iter(requests.iter().map(|it| (it.request.key, &it.request)));
             let decisions = found.iter().flat_map(|(_, proofs)| proofs).map(|it| &it.decision);
-            let own = decisions.filter_map(|it| Some((it, *bodies.get(&it.key)?)));
+            let own = decisions.filter(|it| rights.cooperatives.contains(&it.key.submitter));
+            let own = own.filter_map(|it| Some((it, *bodies.get(&it.key)?)));
             cx.relay.looked_up(client, own, cx.host.clock.elapsed());
         }
         let mut answers = Vec::from_iter(

@@ -83,7 +83,7 @@ pub struct RunArgs {
     retention: Retention,
     #[command(flatten)]
     settings: Settings,
-    /// How many clients share the load [default: to suit the rate and the cores]
+    /// How many threads share the load, each with a client for every shard that it hosts [default: to suit the rate and the cores]
     #[arg(long, value_name = "N")]
     clients: Option<NonZero<usize>>,
     /// Give every cooperative a gateway process, and load those over HTTP

@@ -139,7 +139,7 @@ pub async fn play(
     part.flush().map(|()| ending)
 }
 
-/// One client for all of these cooperatives.
+/// One client for each shard of these cooperatives.
 async fn connect(subject: &Subject, cooperatives: &[u32]) -> Result<Player> {
     let folder = subject.own.as_ref().context("another build is played only through gateways")?;
     let keys = folder.credentials_of((0..subject.size()?.cooperatives).map(CooperativeId))?;

@@ -1,4 +1,4 @@
-//! Brings other shards' proofs of a commit to its home, for a client that talks only to its home.
+//! Brings other shards' proofs of a commit to its home, since a client talks only to that shard.
 //!
 //! A client makes one replica of home its *relay*. The relay subscribes to one replica of each other
 //! shard, its *source* there, and passes on what that sends. Proofs prove themselves, so neither
