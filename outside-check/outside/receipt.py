@@ -235,8 +235,14 @@ def count_from_one(manifest, cooperative, entries):
 def keys_in(manifest, shard, epoch, view):
     """A shard's keys in an epoch, unless a later resume has undone that view."""
     keys = [replica["key"] for replica in manifest["replicas"][7 * shard : 7 * shard + 7]]
+    shards = len(manifest["replicas"]) // 7
     for number, amendment in enumerate(manifest.get("amendments", ()), start=1):
         for change in amendment["motion"]["changes"]:
+            if change["kind"] == "add_shard":
+                if shards == shard:
+                    require(number <= epoch, "signers")
+                    keys = [replica["key"] for replica in change["replicas"]]
+                shards += 1
             if change["kind"] == "resume" and change["shard"] == shard:
                 require(number <= epoch or view <= change["view"], "undone")
                 keys = change["keys"] if number <= epoch else keys

@@ -29,7 +29,27 @@ pub async fn audit(
     client: &Client,
     mut progress: impl FnMut(&Position),
 ) -> Result<Result<Totals, AuditError>, Error> {
-    let mut checks = stream::iter(client.network().shards())
+    let mut positions = Vec::new();
+    // A shard that is added meanwhile may hold money that the others have paid it.
+    loop {
+        let network = client.network();
+        if positions.len() == network.shards().len() {
+            return Ok(reconcile(network, &positions));
+        }
+        let shards = network.shards().skip(positions.len());
+        match read_positions(client, shards, &mut progress).await? {
+            Ok(more) => positions.extend(more),
+            Err(violation) => return Ok(Err(violation)),
+        }
+    }
+}
+
+async fn read_positions(
+    client: &Client,
+    shards: impl Iterator<Item = ShardId>,
+    mut progress: impl FnMut(&Position),
+) -> Result<Result<Vec<Position>, AuditError>, Error> {
+    let mut checks = stream::iter(shards)
         .map(|shard| client.snapshot(shard, |snapshot| Ok(restore(snapshot)?.position())))
         .buffer_unordered(SHARDS_AT_ONCE);
     let (mut positions, mut outage) = (Vec::new(), None);
@@ -47,8 +67,7 @@ pub async fn audit(
             Err(error) => return Err(error),
         }
     }
-    positions.sort_by_key(|position| position.shard);
-    outage.map_or_else(|| Ok(reconcile(client.network(), &positions)), Err)
+    outage.map_or(Ok(Ok(positions)), Err)
 }
 
 fn restore(

@@ -83,7 +83,7 @@ pub fn choose(folder: &NetworkFolder, location: &str) -> Result<()> {
         }
         folder @ Location::Folder(_) => folder.resolved(".".as_ref()),
     };
-    for id in folder.held() {
+    for id in folder.held_or_prepared() {
         let path = folder.replica_path(id).join("replica.toml");
         set_archive(&path, &location)
             .with_context(|| format!("cannot change {}", path.display()))?;

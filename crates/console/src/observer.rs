@@ -46,12 +46,7 @@ struct Memory {
 
 impl Observer {
     pub fn new(client: Client) -> Self {
-        let watches = client.network().shards().map(|_| PulseWatch::default()).collect();
-        Self {
-            client,
-            memory: Mutex::new(Memory { watches, ..Memory::default() }),
-            vigil: Vigil::new(),
-        }
+        Self { client, memory: Mutex::default(), vigil: Vigil::new() }
     }
 
     pub async fn look(&self) -> Arc<Picture> {
@@ -70,12 +65,14 @@ impl Observer {
             (sample, pauses) if pauses == self.vigil.pauses() => sample,
             _ => take().await.0,
         };
+        // Rates and backlogs are of the same shards at two times.
+        samples.retain(|sample| sample.shards.len() == now.shards.len());
         let then = samples.iter().find(|sample| now.taken - sample.taken <= WINDOW);
         let rates = then.map(|then| Rates::of_each_shard(then, &now));
         trend.retain(|point| now.time_ms.saturating_sub(point.time_ms) <= TREND_MS);
         trend.extend(rates.iter().map(|rates| TrendPoint::new(now.time_ms, rates)));
 
-        let drawn = Picture::draw(self.client.network(), samples, &now, rates.as_deref(), trend);
+        let drawn = Picture::draw(&now.network, samples, &now, rates.as_deref(), trend);
         samples.retain(|sample| now.taken - sample.taken <= WINDOW);
         samples.push_back(now);
         picture.insert((Instant::now(), Arc::new(drawn))).1.clone()

@@ -260,7 +260,14 @@ impl Replica {
 impl Backlog {
     fn new(from: ShardId, to: ShardId, then: Option<&Sample>, now: &Sample) -> Option<Self> {
         let head = |sample: &Sample, of: ShardId, with: ShardId| {
-            Some(sample.tips[of.index()].as_ref()?.streams[with.index()])
+            Some(
+                sample.tips[of.index()]
+                    .as_ref()?
+                    .streams
+                    .get(with.index())
+                    .copied()
+                    .unwrap_or_default(),
+            )
         };
         let taken = head(now, to, from)?.received;
         let untaken = |sample| Some(head(sample, from, to)?.sent.saturating_sub(taken));

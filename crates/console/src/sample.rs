@@ -8,10 +8,12 @@ use tallyport_client::{
     health::{ShardHealth, survey},
     unix_ms,
 };
-use tallyport_protocol::{Header, ShardId, StreamHead};
+use tallyport_protocol::{Header, Network, ShardId, StreamHead};
 
 /// One round of answers.
 pub struct Sample {
+    /// A network that has just the shards that were asked.
+    pub network: Arc<Network>,
     pub taken: Instant,
     pub time_ms: u64,
     pub shards: Vec<ShardHealth>,
@@ -22,11 +24,17 @@ pub struct Sample {
 }
 
 impl Sample {
-    pub async fn take(client: &Client, last: Option<&Self>, watches: &mut [PulseWatch]) -> Self {
+    pub async fn take(client: &Client, last: Option<&Self>, watches: &mut Vec<PulseWatch>) -> Self {
         let (taken, time_ms) = (Instant::now(), unix_ms());
-        let watches = zip(watches, client.network().shards());
+        let asked = client.network();
+        watches.resize_with(asked.shards().len(), PulseWatch::default);
+        let watches = zip(watches, asked.shards());
         let pulses = watches.map(|(watch, shard)| watch.read(client, shard));
-        let (shards, pulses) = join(survey(client), join_all(pulses)).await;
+        let (mut shards, pulses) = join(survey(client), join_all(pulses)).await;
+        // A shard that was added meanwhile is left to the next round.
+        shards.truncate(pulses.len());
+        let is_as_asked = |it: &&Arc<Network>| it.shards().len() == pulses.len();
+        let network = Some(client.network()).filter(is_as_asked).unwrap_or(asked).clone();
         if shards.iter().all(|it| it.statuses().next().is_none()) {
             // One of the keys may have been replaced, which is told only on a link.
             client.doubt_network();
@@ -37,10 +45,10 @@ impl Sample {
             let told = told.max_by_key(|(header, _)| header.height).map(|(header, status)| {
                 Arc::new(Tip { header: header.clone(), streams: status.streams.clone() })
             });
-            let known = last.and_then(|last| last.tips[shard.shard.index()].clone());
+            let known = last.and_then(|last| last.tips.get(shard.shard.index())?.clone());
             told.into_iter().chain(known).max_by_key(|tip| tip.header.height)
         };
-        Self { taken, time_ms, tips: shards.iter().map(highest).collect(), shards, pulses }
+        Self { network, taken, time_ms, tips: shards.iter().map(highest).collect(), shards, pulses }
     }
 
     pub fn tip(&self, shard: ShardId) -> Option<&Header> {

@@ -35,7 +35,8 @@ pub(crate) fn after_resume(known: &Network, block: &Header, next: Arc<Network>) 
 impl Amending {
     /// As it is until the first step.
     pub fn new(network: &Network) -> Self {
-        Self { in_force: network.id(), next: network.id(), fence: None, rekeys: None }
+        let in_force = network.amendment_digest();
+        Self { in_force, next: in_force, fence: None, rekeys: None }
     }
 
     /// The networks of the latest block and of the next, if these are the amendments and rekeys that lead to them.

@@ -76,6 +76,13 @@ pub struct Position {
     streams: Vec<End>,
 }
 
+impl Position {
+    /// It may be from before the other shard was added.
+    fn end_with(&self, other: ShardId) -> End {
+        self.streams.get(other.index()).copied().unwrap_or_default()
+    }
+}
+
 /// The network's money, in minor units.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize)]
 pub struct Totals {
@@ -104,15 +111,15 @@ impl Ledger {
     /// that `other` has not sent, dropped one that `other` has not taken, or did either on the proof of a
     /// later block. That shard can then never go on from `other`.
     pub fn has_seen_beyond(&self, other: &Self) -> bool {
-        let ours = self.books.streams[other.header.shard.index()].end();
-        let theirs = other.books.streams[self.header.shard.index()].end();
+        let ours = self.books.stream(other.header.shard).end();
+        let theirs = other.books.stream(self.header.shard).end();
         ours.seen_view > other.header.view || !ours.is_borne_out_by(&theirs)
     }
 
     /// Another shard on whose block this one has acted, though a resume in `network` has undone that block.
     pub fn rests_on_undone(&self, network: &Network) -> Option<ShardId> {
         network.shards().find(|&shard| {
-            let seen_view = self.books.streams[shard.index()].seen_view();
+            let seen_view = self.books.stream(shard).seen_view();
             network.check_kept(shard, term::epoch_of_view(seen_view), seen_view).is_err()
         })
     }
@@ -120,8 +127,8 @@ impl Ledger {
     /// Whether this shard has acted on blocks that `other`, a later state of another shard, does not follow from.
     /// A halted shard can run on, and hide an [undone view](Self::rests_on_undone) behind a later one.
     pub fn is_disowned_by(&self, other: &Self) -> bool {
-        let ours = &self.books.streams[other.header.shard.index()];
-        let theirs = &other.books.streams[self.header.shard.index()];
+        let ours = self.books.stream(other.header.shard);
+        let theirs = other.books.stream(self.header.shard);
         ours.seen_view() <= other.header.view && !ours.follows(theirs)
     }
 
@@ -192,8 +199,7 @@ pub fn reconcile(network: &Network, positions: &[Position]) -> Result<Totals, Au
     for (taker, sender) in
         positions.iter().flat_map(|it| positions.iter().map(move |other| (it, other)))
     {
-        let (ours, theirs) =
-            (taker.streams[sender.shard.index()], sender.streams[taker.shard.index()]);
+        let (ours, theirs) = (taker.end_with(sender.shard), sender.end_with(taker.shard));
         if ours.seen_view <= sender.view && !ours.is_borne_out_by(&theirs) {
             return Err(AuditError::Unsent { taker: taker.shard, sender: sender.shard });
         }

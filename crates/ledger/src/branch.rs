@@ -150,27 +150,27 @@ impl<'a> Branch<'a> {
 
     /// The number of the next batch to be taken from `source`.
     pub fn received(&self, source: ShardId) -> u64 {
-        self.books.streams[source.index()].head().received
+        self.books.stream(source).head().received
     }
 
     /// The view of the latest block of `source` whose proof has brought a batch or an acknowledgement, or 0.
     pub fn seen_view(&self, source: ShardId) -> u64 {
-        self.books.streams[source.index()].seen_view()
+        self.books.stream(source).seen_view()
     }
 
     /// What those who vote to finalize its last block tag for `receiver`.
     pub fn tagged_head(&self, receiver: ShardId) -> TaggedHead {
-        TaggedHead::new(self.header, receiver, self.books.streams[receiver.index()].head())
+        TaggedHead::new(self.header, receiver, self.books.stream(receiver).head())
     }
 
     /// Whether `receiver` has been sent anything that it has not acknowledged.
     pub fn awaits_acknowledgement(&self, receiver: ShardId) -> bool {
-        !self.books.streams[receiver.index()].unacknowledged().is_empty()
+        !self.books.stream(receiver).unacknowledged().is_empty()
     }
 
     /// The number of batches that `receiver` is known to have taken.
     pub fn acknowledged(&self, receiver: ShardId) -> u64 {
-        self.books.streams[receiver.index()].unacknowledged().start
+        self.books.stream(receiver).unacknowledged().start
     }
 
     /// The digests of other homes' transfers on which a promise or a pledge stands.
@@ -264,7 +264,7 @@ impl<'a> Branch<'a> {
             streams: heads.root(),
         };
         let booked_ms = match parent.height {
-            0 => network.manifest().planned_ms.unwrap_or(time_ms),
+            0 => network.planned_ms(parent.shard).unwrap_or(time_ms),
             _ => parent.booked_ms(),
         };
         let step_ms = SteadyClock::step_ms(time_ms.saturating_sub(parent.time_ms));

@@ -37,6 +37,7 @@ impl<'a> Forecast<'a> {
     ) -> Self {
         let (shard, time_ms) = (parent.shard, Header::child_time_ms(parent.time_ms, date_ms));
         let (mut timers, mut streams) = (books.timers, books.streams.clone());
+        streams.resize_with(network.shards().len(), Stream::default);
         let step_ms = timers.step(parent.time_ms, time_ms, network.rules());
         if network.resumed_from(parent).is_some() {
             timers.resume();

@@ -124,12 +124,15 @@ impl Draft {
 }
 
 impl Ledger {
-    /// The state before the first block. `imported` is needed if the manifest's opening is.
+    /// The state before the first block. `imported` is needed if the manifest's opening is, and the shard is one of genesis.
     pub fn genesis(
         network: Arc<Network>,
         shard: ShardId,
         imported: Option<&OpeningBalances>,
     ) -> Result<Self, GenesisError> {
+        if let Some(added) = network.addition_of(shard) {
+            return Ok(Self::of_added_shard(network.clone(), added, shard));
+        }
         let (network, known) = (Arc::new(network.at_genesis()), network);
         let accounts = Table::genesis(&network, shard, imported)?;
         let mut books = Books::new(&network, shard, &accounts);
@@ -139,6 +142,28 @@ impl Ledger {
                 keys.filter(|_| network.has_format_3()).ok_or(GenesisError::OtherBalances)?;
             books.inherit(network.residents(shard), keys);
         }
+        Ok(Self::at_height_0(known, [network.clone(), network], shard, accounts, books))
+    }
+
+    /// It is the state of an empty shard whose last block has executed the amendment that began `added`.
+    fn of_added_shard(known: Arc<Network>, added: &Network, shard: ShardId) -> Self {
+        // What a ledger's network has of rekeys and proofs must not depend on who holds it.
+        let next = added.at_genesis().amended_by_all(added.amendments_after(0));
+        let next = Arc::new(next.expect("they have been checked"));
+        let before = Arc::new(next.epochs().nth(1).expect("an amendment began it").clone());
+        let accounts = Table::new(Vec::new());
+        let mut books = Books::new(&before, shard, &accounts);
+        books.amending.next = next.amendment_digest();
+        Self::at_height_0(known, [before, next], shard, accounts, books)
+    }
+
+    fn at_height_0(
+        known: Arc<Network>,
+        [network, next_network]: [Arc<Network>; 2],
+        shard: ShardId,
+        accounts: Table,
+        books: Books,
+    ) -> Self {
         let (roots, heads) = (books.roots(), books.heads());
         let residents = books.residents(network.residents(shard), accounts.summaries());
         let header = Header {
@@ -160,18 +185,8 @@ impl Ledger {
             streams: heads.root(),
         };
         let ids = vec![Used::default(); books.ids.len()];
-        Ok(Self {
-            known,
-            next_network: network.clone(),
-            network,
-            header,
-            accounts,
-            ids,
-            books,
-            roots,
-            residents,
-            heads,
-        })
+        let next_network = amending::after_resume(&known, &header, next_network);
+        Self { known, next_network, network, header, accounts, ids, books, roots, residents, heads }
     }
 
     /// The state after format 1's last block, in the present format.
@@ -326,21 +341,21 @@ impl Ledger {
 
     /// The numbers of the batches that `receiver` has been sent and has not acknowledged.
     pub fn unacknowledged(&self, receiver: ShardId) -> std::ops::Range<u64> {
-        self.books.streams[receiver.index()].unacknowledged()
+        self.books.stream(receiver).unacknowledged()
     }
 
     /// The weight of the oldest `count` of them.
     pub fn unacknowledged_weight(&self, receiver: ShardId, count: usize) -> u32 {
-        self.books.streams[receiver.index()].batches().take(count).map(|batch| batch.weight()).sum()
+        self.books.stream(receiver).batches().take(count).map(|batch| batch.weight()).sum()
     }
 
     /// What is in those batches, oldest first.
     pub fn unacknowledged_messages(&self, receiver: ShardId) -> impl Iterator<Item = &Message> {
-        self.books.streams[receiver.index()].batches().flat_map(|batch| &batch.messages)
+        self.books.stream(receiver).batches().flat_map(|batch| &batch.messages)
     }
 
     /// The oldest `room` of weight that `receiver` has not acknowledged, and our acknowledgement
-    /// to it, given the latest block's certificate.
+    /// to it, given the latest block's certificate. That block's epoch must have the receiver.
     pub fn slice(&self, receiver: ShardId, room: u32, certificate: &Certificate) -> Slice {
         let (stream, path) =
             (&self.books.streams[receiver.index()], self.heads.path(receiver.index()));

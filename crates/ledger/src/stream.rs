@@ -57,7 +57,7 @@ struct Counts {
 }
 
 /// One shard's [counts](Counts) of its two streams with another.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub(crate) struct End {
     sent: u64,
     acknowledged: u64,

@@ -15,9 +15,9 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bounds, CertifiedBooks, CooperativeId, Council, Digest, Domain, Limits, Network, OnceTable,
-    Pacing, ProofError, PublicKey, QUORUM, REPLICAS, Rekey, RekeyError, ReplicaId, Resume,
-    SecretKey, ShardId, Signature,
+    Bounds, CertifiedBooks, CooperativeId, Council, Digest, Domain, Limits, Network, NewShard,
+    OnceTable, Pacing, ProofError, PublicKey, QUORUM, REPLICAS, Rekey, RekeyError, ReplicaId,
+    Resume, SecretKey, ShardId, Signature,
 };
 
 const AMENDMENT: Domain = Domain::new("tallyport amendment");
@@ -92,6 +92,8 @@ pub enum Change {
     Format { format: u32 } = 16,
     /// States the most once-keys that one of a cooperative's tables may have. It needs format 3.
     KeyLimit { cooperative: CooperativeId, table: OnceTable, keys: u64 } = 17,
+    /// Adds a shard, with the next number and no cooperative. It needs format 3.
+    AddShard(Box<NewShard>) = 18,
     /// Has a cooperative's shard keep a copy of it on another, in place of any earlier copy. Naming its own shard ends that.
     Copy { cooperative: CooperativeId, to: ShardId } = 19,
     /// Makes the shard that has a cooperative's copy its home.

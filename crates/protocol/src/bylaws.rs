@@ -144,6 +144,12 @@ impl Bylaws {
                 }
                 self.halted.remove(&resume.shard);
             }
+            Change::AddShard(ref added) => {
+                let shard = ShardId((manifest.replicas.len() / REPLICAS) as u16);
+                for (seat, it) in shard.replicas().zip(&added.replicas) {
+                    manifest.replicas.push(entry(seat, it.key, &it.address, &it.site)?);
+                }
+            }
             Change::Format { format } => self.format = format,
             Change::Admit { shard, key, recovery, limits } => {
                 manifest.cooperatives.push(Cooperative { shard, key });

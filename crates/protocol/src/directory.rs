@@ -130,6 +130,11 @@ impl Directory {
         (0..self.placement.shard_count() as u16).map(ShardId)
     }
 
+    /// Whether there is such a shard.
+    pub fn has_shard(&self, shard: ShardId) -> bool {
+        shard.index() < self.shards().len()
+    }
+
     /// A replica's entry, if there is such a replica.
     pub fn replica(&self, id: ReplicaId) -> Option<&Replica> {
         let entry = self.manifest.replicas.get(id.shard.index() * REPLICAS + usize::from(id.index));

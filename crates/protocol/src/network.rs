@@ -153,6 +153,7 @@ impl Network {
         self.followed_by(|manifest, bylaws| {
             changes.iter().try_for_each(|change| bylaws.change(manifest, change))?;
             self.check_seating(changes)?;
+            self.check_additions(changes)?;
             self.check_resumes(changes)?;
             self.check_moves(changes)?;
             let resumes = changes.iter().filter_map(Change::as_resume);

@@ -69,9 +69,11 @@ impl Network {
     }
 
     /// Whether a shard's header can prove the last amendment. A halted shard has no part in giving a proposal
-    /// up, and a resumed one signs with keys that the proposal itself names.
+    /// up, and a resumed or an added one signs with keys that the proposal itself names.
     pub fn takes_the_word_of(&self, shard: ShardId) -> bool {
-        self.epochs().nth(1).is_none_or(|before| !before.is_halted(shard))
+        self.epochs()
+            .nth(1)
+            .is_none_or(|before| before.has_shard(shard) && !before.is_halted(shard))
     }
 
     /// Whether the last amendment resumed every shard. No shard was left to execute it, so it

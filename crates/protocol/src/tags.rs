@@ -125,6 +125,7 @@ impl TagKeys {
                 agreed.follow(network, &self.key, shard);
             }
         }
+        self.shards.resize_with(network.shards().len(), OnceLock::new);
         self.network = network.clone();
     }
 

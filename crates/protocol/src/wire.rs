@@ -341,8 +341,10 @@ impl Status {
     /// Checks that `streams` are those of `tip`, which the caller must also verify.
     pub fn check_streams(&self, network: &Network) -> Result<(), ProofError> {
         let root = || Tree::new(StreamHead::leaves(self.streams.iter().copied())).root();
-        let is_whole = self.streams.len() == network.shards().len();
-        let are_proved = is_whole && self.tip.as_ref().is_some_and(|t| t.header.streams == root());
+        let are_proved = self.tip.as_ref().is_some_and(|Certified { header, .. }| {
+            network.at(header.epoch()).is_ok_and(|then| then.shards().len() == self.streams.len())
+                && header.streams == root()
+        });
         if are_proved || self.streams.is_empty() { Ok(()) } else { Err(ProofError::Path) }
     }
 }

@@ -10,6 +10,7 @@ from ._directory import Council, Directory, Limits, Member
 from ._format import QUORUM
 from ._primitives import MESSAGE_PREFIX, keyed_hash, signature_is_valid
 from ._replicas import (
+    AddShard,
     Halt,
     Move,
     Nominate,
@@ -17,6 +18,7 @@ from ._replicas import (
     Rules,
     Seat,
     Timing,
+    check_additions,
     check_resumes,
     check_seating,
 )
@@ -158,6 +160,7 @@ _Change = Annotated[
     | Rules
     | Timing
     | Move
+    | AddShard
     | Halt
     | Resume
     | Nominate
@@ -184,6 +187,7 @@ _TAGS = {
     "resume": 15,
     "format": 16,
     "key_limit": 17,
+    "add_shard": 18,
 }
 
 
@@ -256,6 +260,7 @@ def _changed(last: Directory, motion: _Motion) -> Directory:
         for change in motion.changes:
             directory = change.apply(directory)
         check_seating(last, [it for it in motion.changes if isinstance(it, Seat)])
+        check_additions(last, motion.changes)
         check_resumes(last, [it for it in motion.changes if isinstance(it, Resume)])
         directory.check(vetted=frozenset(last.all_keys()))
     except InvalidManifest:

@@ -4,6 +4,7 @@ A receipt depends only on the keys. But one flaw voids a whole amendment, so all
 """
 
 import re
+from collections.abc import Sequence
 from dataclasses import replace
 from typing import Literal
 
@@ -13,10 +14,19 @@ from ._directory import Directory
 from ._tables import REPLICAS_PER_SHARD, U16, U32, U64, Hex, Table, text, uint
 from .errors import InvalidManifest
 
+_MAX_SHARDS = 4_096
+
 
 def _require(holds: bool, flaw: str) -> None:
     if not holds:
         raise InvalidManifest(flaw)
+
+
+def _check_place(address: str, site: str) -> None:
+    are_plain = all(re.fullmatch("[ -~]{1,255}", it) for it in (address, site))
+    _require(are_plain, "an address or a site is not 1 to 255 printable ASCII characters")
+    port = re.fullmatch(r".*:\+?([0-9]+)", address)
+    _require(port is not None and 0 < int(port[1]) < 2**16, "an address is not HOST:PORT")
 
 
 class _Figures(Table):
@@ -84,10 +94,7 @@ class _Placed(_OfSeat):
 
     def check(self, within: Directory) -> None:
         _require(self.place < len(within.replica_keys), f"there is no replica {self.seat}")
-        are_plain = all(re.fullmatch("[ -~]{1,255}", it) for it in (self.address, self.site))
-        _require(are_plain, "an address or a site is not 1 to 255 printable ASCII characters")
-        port = re.fullmatch(r".*:\+?([0-9]+)", self.address)
-        _require(port is not None and 0 < int(port[1]) < 2**16, "an address is not HOST:PORT")
+        _check_place(self.address, self.site)
 
 
 class Move(_Placed):
@@ -186,3 +193,38 @@ def check_resumes(before: Directory, resumes: list[Resume]) -> None:
     _require(keys.isdisjoint({*before.replica_keys, *before.retired}), "a key has had a seat")
     shards = {resume.shard for resume in resumes}
     _require(shards <= before.halted or len(shards) == before.shards, "a shard is not halted")
+
+
+class _NewReplica(Table):
+    key: Hex
+    address: str
+    site: str
+
+
+class AddShard(Table):
+    kind: Literal["add_shard"]
+    planned_ms: U64
+    replicas: list[_NewReplica] = Field(
+        min_length=REPLICAS_PER_SHARD, max_length=REPLICAS_PER_SHARD
+    )
+
+    def encode(self) -> bytes:
+        each = (bytes.fromhex(it.key) + text(it.address) + text(it.site) for it in self.replicas)
+        return uint(64, self.planned_ms) + b"".join(each)
+
+    def apply(self, to: Directory) -> Directory:
+        _require(to.shards < _MAX_SHARDS, "there are too many shards")
+        for replica in self.replicas:
+            _check_place(replica.address, replica.site)
+        keys = tuple(it.key.lower() for it in self.replicas)
+        return replace(to, replica_keys=to.replica_keys + keys)
+
+
+def check_additions(before: Directory, changes: Sequence[Table]) -> None:
+    """Shards are added in format 3, with fresh keys, and beside no halt and no resume."""
+    added = [it for it in changes if isinstance(it, AddShard)]
+    if added:
+        _require(before.format >= 3, "a shard is added before format 3")
+        _require(not any(isinstance(it, Halt | Resume) for it in changes), "it halts or resumes")
+        keys = {it.key.lower() for shard in added for it in shard.replicas}
+        _require(keys.isdisjoint({*before.replica_keys, *before.retired}), "a key has had a seat")

@@ -276,8 +276,8 @@ def _check_execution(executed: str, network: Network, before: Directory, last: D
     except (InvalidReceipt, ValueError, IndexError) as error:
         raise InvalidManifest(unproved) from error
     books = keyed_hash("tallyport books 2", proof.entries, keyed_hash("tallyport rest", proof.rest))
-    is_halted = proof.certified.shard in before.halted
-    if is_halted or (proof.certified.books, proof.amendment) != (books, last.amendment):
+    has_no_word = proof.certified.shard in before.halted or proof.certified.shard >= before.shards
+    if has_no_word or (proof.certified.books, proof.amendment) != (books, last.amendment):
         raise InvalidManifest(unproved)
 
 

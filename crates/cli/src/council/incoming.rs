@@ -8,6 +8,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use tallyport_client::unix_ms;
 use tallyport_protocol::{CooperativeId, PublicKey, SecretKey};
 
 use crate::{
@@ -31,6 +32,18 @@ pub fn key(folder: &NetworkFolder, name: &str) -> Result<PublicKey> {
         keep_key(&file, &SecretKey::generate(&mut rand::rng()), durable::create_if_missing)?;
     }
     Ok(read_secret(&file, "the newcomer")?.public())
+}
+
+/// The date for the next amendment, which is the present unless one has been kept.
+pub fn date_ms(folder: &NetworkFolder) -> Result<u64> {
+    let file = path(folder).join(format!("{}.date", folder.network().epoch() + 1));
+    let read = || {
+        durable::create_folder(&folder.council_path())?;
+        durable::create_folder(&path(folder))?;
+        durable::create_if_missing(&file, unix_ms().to_string().as_bytes())?;
+        anyhow::Ok(fs::read_to_string(&file)?.parse()?)
+    };
+    read().with_context(|| format!("cannot keep the date in {}", file.display()))
 }
 
 pub(super) fn keep_key(

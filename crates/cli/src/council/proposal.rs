@@ -4,9 +4,10 @@ use std::{fs, path::Path, sync::Arc};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use serde::{Deserialize, Serialize};
+use tallyport_client::unix_ms;
 use tallyport_protocol::{
     Amendment, AmendmentError, CertifiedBooks, Change, Digest, Enactment, Endorsement, Fence,
-    Motion, Network, PublicKey, ShardId, Signed, Step, decode, encode,
+    MAX_LIFETIME_MS, Motion, Network, PublicKey, ShardId, Signed, Step, decode, encode,
 };
 
 use super::Fences;
@@ -162,6 +163,7 @@ impl Proposal {
                 }
                 crate::deploy::check_amendment(network, &after)?;
                 motion.changes.iter().try_for_each(|it| check_key_is_new(network, it))?;
+                motion.changes.iter().try_for_each(check_date)?;
             }
             Proposed::Fence(Signed { motion, .. }) => {
                 ensure!(
@@ -190,6 +192,15 @@ impl Proposal {
     fn evidence(&self) -> Result<Evidence> {
         decode(&self.evidence).context("its evidence is damaged")
     }
+}
+
+/// A shard's booked date never falls, so it must not start in the future.
+fn check_date(change: &Change) -> Result<()> {
+    ensure!(
+        !matches!(change, Change::AddShard(it) if it.planned_ms > unix_ms() + MAX_LIFETIME_MS),
+        "a new shard's date is still to come, so this machine's clock is wrong, or the proposer's was"
+    );
+    Ok(())
 }
 
 /// New keys void a cooperative's rekeys, even one made while the council signs. So an old signing key may be a thief's by then.

@@ -2,6 +2,8 @@
 //!
 //! Addresses, sites and the first timing are no part of the network id, so the shards cannot judge by them.
 
+use std::iter::repeat;
+
 use anyhow::{Result, bail, ensure};
 use tallyport_protocol::{Manifest, Network, REPLICAS};
 
@@ -18,7 +20,8 @@ pub fn check_amendment(before: &Network, after: &Network) -> Result<()> {
     }
     for places in [|it: &Network| it.manifest().clone(), with_nominees_seated] {
         let [was, is] = [before, after].map(|it| Plan::of(&places(it)).replicas);
-        for (was, is) in was.chunks(REPLICAS).zip(is.chunks(REPLICAS)) {
+        // An added shard is held against the whole network.
+        for (was, is) in was.chunks(REPLICAS).chain(repeat(&was[..])).zip(is.chunks(REPLICAS)) {
             let (shard, [was, is]) = (is[0].id.shard, [was, is].map(|it| Survival::of(it, &[])));
             for (kind, was, is) in
                 [("machine", was.machines, is.machines), ("site", was.sites, is.sites)]

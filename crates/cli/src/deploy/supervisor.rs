@@ -25,7 +25,7 @@ use crate::{
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 
-/// How often it looks, without a word, for a replica whose key is gone, and for a new nominee.
+/// How often it looks, without a word, for a replica whose key is gone, and for new replicas.
 const ABSENT_PAUSE: Duration = Duration::from_secs(1);
 
 /// A file in a replica's folder, which says that its next end is wanted.
@@ -101,7 +101,9 @@ impl Supervisor {
             };
             tokio::select! {
                 _ = self.child_ended.recv() => {}
-                nominee = new_nominee(&self.local, &self.due) => self.take_on(nominee),
+                new = newcomers(&self.local, &self.due) => {
+                    new.into_iter().for_each(|it| self.take_on(it));
+                }
                 Some((now, replica)) = is_due => {
                     self.due.remove(&replica);
                     self.starts.entry(replica).and_modify(|(started, _)| *started = now);
@@ -146,18 +148,19 @@ impl Supervisor {
     }
 }
 
-/// Waits for a replica whose folder is here, whom the manifest on file nominates, and that neither runs nor is `due`.
+/// Waits for replicas whose folders are here: those of an added shard, or a nominee that neither runs nor is `due`.
 /// Any other new folder may be only half made, or half moved.
-async fn new_nominee(local: &LocalNetwork, due: &BTreeMap<ReplicaId, Instant>) -> ReplicaId {
+async fn newcomers(local: &LocalNetwork, due: &BTreeMap<ReplicaId, Instant>) -> Vec<ReplicaId> {
     let folder = local.folder();
     let is_nominee = |&id: &ReplicaId| {
-        _ = folder.reread_amendments();
         folder.network().nominee(id).is_some_and(|it| Some(it) == folder.entry_of_held(id))
     };
     loop {
         let is_idle = |id: &ReplicaId| !due.contains_key(id) && local.pid(*id).is_none();
-        if let Some(nominee) = folder.held().into_iter().filter(is_idle).find(is_nominee) {
-            return nominee;
+        let mut new = local.take_added().unwrap_or_default();
+        new.extend(folder.held().into_iter().filter(is_idle).find(is_nominee));
+        if !new.is_empty() {
+            return new;
         }
         sleep(ABSENT_PAUSE).await;
     }

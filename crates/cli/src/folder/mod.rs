@@ -138,7 +138,7 @@ impl NetworkFolder {
             return None;
         };
         Some(Size {
-            shards: self.network.shards().len() as u16,
+            shards: self.network.first().shards().len() as u16,
             cooperatives: cooperatives.len() as u32,
             accounts_per_cooperative,
             opening_balance: balance.0,
@@ -167,6 +167,14 @@ impl NetworkFolder {
     pub fn held(&self) -> Vec<ReplicaId> {
         let is_held = |path: PathBuf| path.exists() && !tallyport_replica::is_retired(&path);
         self.replicas().filter(|&id| is_held(self.replica_path(id))).collect()
+    }
+
+    /// Those, and the replicas whose folders wait here for their shards to be added.
+    pub fn held_or_prepared(&self) -> Vec<ReplicaId> {
+        let entries = fs::read_dir(self.path.join(REPLICA_FOLDERS)).into_iter().flatten().flatten();
+        let ids = entries.filter_map(|it| it.file_name().to_str()?.parse::<ReplicaId>().ok());
+        let prepared = ids.filter(|it| !self.network.has_shard(it.shard));
+        Vec::from_iter(BTreeSet::from_iter(prepared.chain(self.held())))
     }
 
     /// The manifest's file.

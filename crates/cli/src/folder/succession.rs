@@ -11,7 +11,7 @@ use std::{
 };
 
 use anyhow::{Context, Result};
-use tallyport_protocol::{PublicKey, Replica, ReplicaId, SecretKey};
+use tallyport_protocol::{PublicKey, Replica, ReplicaId, SecretKey, ShardId};
 
 use super::{FolderLock, NetworkFolder, REPLICA_FOLDERS, RETIRED, read_secret};
 use crate::durable;
@@ -82,9 +82,27 @@ impl NetworkFolder {
 
     /// Makes one, with a new key and the settings of the seat's holder.
     pub fn make_successor(&self, seat: ReplicaId, address: &str) -> Result<Successor> {
-        let holder = self.replica_path(seat);
-        let draft = holder.with_file_name("unfinished");
-        let path = holder.with_added_extension((self.network.epoch() + 1).to_string());
+        let number = (self.network.epoch() + 1).to_string();
+        let path = self.replica_path(seat).with_added_extension(number);
+        let key = self.make_replica(&path, seat, address)?;
+        Ok(Successor { seat, path, key, address: address.to_owned() })
+    }
+
+    /// Makes the folder of a replica of a shard that is to be added, unless it is here. Returns its key and its address.
+    pub fn make_first_holder(&self, seat: ReplicaId, address: &str) -> Result<(PublicKey, String)> {
+        let path = self.replica_path(seat);
+        match (public_key(&path), fs::read_to_string(path.join(ADDRESS))) {
+            (Some(key), Ok(address)) => Ok((key, address)),
+            _ => Ok((
+                self.make_replica(&path, ShardId(0).replica(seat.index), address)?,
+                address.into(),
+            )),
+        }
+    }
+
+    /// Makes a replica's folder, whole or not at all, with a new key and the settings of `model`.
+    fn make_replica(&self, path: &Path, model: ReplicaId, address: &str) -> Result<PublicKey> {
+        let (holder, draft) = (self.replica_path(model), path.with_file_name("unfinished"));
         _ = fs::remove_dir_all(&draft);
         let key = SecretKey::generate(&mut rand::rng());
         tallyport_replica::provision(&draft, &key)?;
@@ -93,10 +111,10 @@ impl NetworkFolder {
                 durable::replace(&draft.join("replica.toml"), &settings)?;
             }
             durable::replace(&draft.join(ADDRESS), address.as_bytes())?;
-            durable::rename(&draft, &path)
+            durable::rename(&draft, path)
         };
         finish().with_context(|| format!("cannot create {}", path.display()))?;
-        Ok(Successor { seat, path, key: key.public(), address: address.to_owned() })
+        Ok(key.public())
     }
 
     /// Gives a successor its seat's name. The old replica must be retired, and must not be running. It may be repeated.

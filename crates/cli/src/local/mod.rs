@@ -7,6 +7,7 @@
 //!
 //! Nothing here restarts a replica unasked.
 
+mod additions;
 mod exit;
 mod process;
 mod readiness;
@@ -57,6 +58,8 @@ pub struct LocalNetwork {
     stand_ins: Mutex<BTreeMap<ReplicaId, StandIn>>,
     /// The keys of the successors that have been started.
     successors: Mutex<BTreeSet<PublicKey>>,
+    /// How many shards the network had when added ones were last looked for.
+    shards: Mutex<usize>,
     ownership: Option<Ownership>,
     niceness: i32,
     is_crowded: bool,
@@ -74,7 +77,7 @@ pub struct StandIn {
 #[derive(Debug)]
 struct Ownership {
     _lock: FolderLock,
-    rotations: Vec<Rotation>,
+    rotations: Mutex<Vec<Rotation>>,
     /// Every child's standard input. It ends when the writer closes, and nothing is ever written.
     lifeline: (PipeReader, PipeWriter),
 }
@@ -133,14 +136,15 @@ impl LocalNetwork {
         })?;
         let rotations =
             vec![Rotation::start(replicas.iter().map(|&id| folder.log_path(id)).collect())];
-        self.ownership = Some(Ownership { _lock: lock, rotations, lifeline: io::pipe()? });
+        self.ownership =
+            Some(Ownership { _lock: lock, rotations: rotations.into(), lifeline: io::pipe()? });
         replicas.iter().try_for_each(|&id| self.spawn(id))
     }
 
     /// Also rotates the log of a replica that has come since the start.
-    pub(crate) fn rotate_log_of(&mut self, id: ReplicaId) {
-        if let Some(Ownership { rotations, .. }) = &mut self.ownership {
-            rotations.push(Rotation::start(vec![self.folder.log_path(id)]));
+    pub(crate) fn rotate_log_of(&self, id: ReplicaId) {
+        if let Some(Ownership { rotations, .. }) = &self.ownership {
+            rotations.lock().push(Rotation::start(vec![self.folder.log_path(id)]));
         }
     }
 
@@ -150,6 +154,7 @@ impl LocalNetwork {
         let is_crowded = folder.held().len() > cores * CROWD;
         let (binary, folder) = (binary.to_owned(), folder.clone());
         Self {
+            shards: folder.network().shards().len().into(),
             binary,
             folder,
             children: Mutex::default(),

@@ -10,6 +10,7 @@ use std::{
 
 use rustix::process::{Pid, Signal, kill_process};
 use tallyport::{folder::NetworkFolder, local::LocalNetwork};
+use tallyport_protocol::REPLICAS;
 
 use crate::{
     harness::{BINARY, Ran, Scratch, Turn, eventually},
@@ -65,14 +66,22 @@ impl Deployment {
                 let (place, command) = line.split_once("$ ").unwrap();
                 let hosts = match place {
                     "each machine" => self.hosts.clone(),
+                    "each seat" => self.hosts[..REPLICAS].to_vec(),
                     "new machine" => vec![NEW_HOST.to_owned()],
                     _ => self.hosts[..1].to_vec(),
                 };
-                for host in &hosts {
-                    self.step(host, command, &shown);
+                for (index, host) in hosts.iter().enumerate() {
+                    let command = command.replace("$INDEX", &index.to_string());
+                    self.step(host, &command.replace("$SITE", &self.site(host)), &shown);
                 }
             }
         }
+    }
+
+    fn site(&self, host: &str) -> String {
+        let machines = fs::read_to_string(self.scratch.path("machines.csv")).unwrap();
+        let line = machines.lines().find_map(|it| it.strip_prefix(host)?.strip_prefix(','));
+        line.and_then(|it| it.split(',').next()).unwrap_or_default().to_owned()
     }
 
     fn step(&mut self, host: &str, command: &str, shown: &str) {
@@ -88,6 +97,7 @@ impl Deployment {
                     }
                 }
                 let command = command.replace("7400", &self.scratch.port().to_string());
+                let command = command.replace("7420", &(self.scratch.port() + 20).to_string());
                 let ran = self.on(host, &command).exits(0);
                 assert!(matches(shown, &ran.stdout), "the guide shows\n{shown}\nbut {ran:#?}");
             }

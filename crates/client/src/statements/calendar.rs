@@ -157,7 +157,7 @@ impl Client {
             to if to.time_ms < date_ms => calendar.floor_ms(to.height).max(to.booked_ms()),
             _ => 0,
         };
-        let planned_ms = self.network().manifest().planned_ms.unwrap_or(0);
+        let planned_ms = self.network().planned_ms(shard).unwrap_or(0);
         let stood_ms = self.most_of_falls(shard, count, stood_ms).await?;
         Ok(date_ms.max(stood_ms.max(planned_ms).saturating_add(1)))
     }

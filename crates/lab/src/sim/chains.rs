@@ -72,15 +72,9 @@ struct Chain {
 impl Chains {
     pub fn new(scenario: &Scenario, time: &Time, findings: Findings) -> Self {
         let network = scenario.network.clone();
-        let shards = Vec::from_iter(network.shards().map(|shard| {
-            let ledger = Ledger::genesis(network.clone(), shard, None).expect("it is generated");
-            let finals = vec![ledger.header().digest()];
-            Chain { ledger, finals, decided: BTreeSet::new(), starts: Vec::new(), ages_ms: vec![0] }
-        }));
-        let positions = shards.iter().map(|chain| chain.ledger.position().expect("genesis holds"));
-        let positions = positions.collect();
-        let (blocks, proposals, finalizers, nonces, decisions) = Default::default();
-        Self {
+        let (blocks, proposals, finalizers, shards, positions, nonces, decisions) =
+            Default::default();
+        let mut chains = Self {
             faulty: scenario
                 .hosts(|it| !it.role.is_correct())
                 .iter()
@@ -98,6 +92,19 @@ impl Chains {
             positions,
             nonces,
             decisions,
+        };
+        chains.begin_new_shards();
+        chains
+    }
+
+    /// Begins the chain of each shard that the latest epoch has, and that has none yet.
+    fn begin_new_shards(&mut self) {
+        let network = self.epochs.latest.latest();
+        for shard in network.shards().skip(self.shards.len()) {
+            let ledger = Ledger::genesis(network.clone(), shard, None).expect("it is generated");
+            self.positions.push(ledger.position().expect("genesis holds"));
+            let (finals, (decided, starts)) = (vec![ledger.header().digest()], Default::default());
+            self.shards.push(Chain { ledger, finals, decided, starts, ages_ms: vec![0] });
         }
     }
 
@@ -136,7 +143,7 @@ impl Chains {
     }
 
     pub fn is_between_terms(&self, shard: ShardId) -> bool {
-        self.shards[shard.index()].ledger.settled().next_term().is_some()
+        self.shards.get(shard.index()).is_some_and(|it| it.ledger.settled().next_term().is_some())
     }
 
     /// How many correct replicas a certificate of this view needs.
@@ -266,7 +273,8 @@ impl Chains {
 
         let unsound = |error| format!("the audit fails after shard {shard}'s {height}: {error}");
         self.positions[shard.index()] = ledger.position().map_err(unsound)?;
-        audit::reconcile(&self.network, &self.positions).map_err(unsound)?;
+        self.begin_new_shards();
+        audit::reconcile(&self.epochs.latest, &self.positions).map_err(unsound)?;
         decisions.into_iter().try_for_each(|d| self.record(shard, d, fresh.contains(&d.key)))
     }
 
@@ -362,7 +370,7 @@ impl Chains {
 
     fn streams(&self) -> impl Iterator<Item = (&Ledger, ShardId)> {
         let ledgers = self.shards.iter().map(|chain| &chain.ledger);
-        ledgers.flat_map(|ledger| self.network.shards().map(move |receiver| (ledger, receiver)))
+        ledgers.flat_map(|ledger| ledger.network().shards().map(move |receiver| (ledger, receiver)))
     }
 
     /// Whether no shard has an undecided transfer or a reservation, and so no hold, and every stream is empty.

@@ -5,6 +5,7 @@
 //! let their amendments race the fence. It goes on as soon as one shard has executed an amendment, so others fall several epochs behind.
 //!
 //! It also nominates the scenario's successors, and seats each once that is ready, by choice just before a fault begins.
+//! It may [add a shard](super::growth), most often in the first amendment and as the newcomer's home.
 //! If the network has begun in format 2, it switches format 3 on at such a moment too, alone or together with a change of seat.
 //!
 //! With quorums, a motion must take effect on one shard within 10 s, and an amendment on all within 10 s more, with no further
@@ -24,6 +25,7 @@ use super::{
     PROMISE,
     clients::PAUSE,
     findings::RarePath,
+    growth,
     hosts::Host,
     quorums::Age,
     scenario::{Role, millis},
@@ -61,7 +63,11 @@ impl<'a> Council<'a> {
         let switch_at =
             (!latest.has_format_3()).then(|| scenario.calm.mul_f64(rng.random_range(0.1..0.8)));
         let switch = || (!latest.has_format_3()).then_some(Change::Format { format: 3 });
+        let growth = || growth::addition(self.world).filter(|_| latest.has_format_3());
         while time.now() < scenario.calm {
+            if let Some((_, addition)) = growth().filter(|_| rng.random_ratio(1, 3)) {
+                self.pass(vec![addition], &mut rng).await;
+            }
             let mut new_terms = self.seats();
             new_terms.extend(switch().filter(|_| Some(time.now()) >= switch_at));
             if new_terms.is_empty() || rng.random_ratio(1, 4) {
@@ -83,6 +89,9 @@ impl<'a> Council<'a> {
         }
         while let Some(switch) = switch()
             && self.pass(vec![switch], &mut rng).await
+        {}
+        while let Some((_, addition)) = growth()
+            && self.pass(vec![addition], &mut rng).await
         {}
         self.seat_the_rest(&mut rng).await;
         let amnesty = Vec::from_iter(self.reinstatements());
@@ -172,6 +181,9 @@ impl<'a> Council<'a> {
             ..Limits::default()
         };
         let shard = network.shards().choose(rng).expect("there are shards");
+        let growth = growth::addition(self.world).filter(|_| network.has_format_3());
+        let growth = growth.filter(|_| rng.random_ratio(3, 4));
+        let shard = growth.as_ref().map_or(shard, |&(added, _)| added);
         let council = protocol::Council::new(self.members.iter().map(SecretKey::public).collect());
         let admission = Change::Admit { shard, key: self.key(), recovery: self.key(), limits };
         let stated = self.cooperatives().map(|cooperative| Change::Limits { cooperative, limits });
@@ -185,7 +197,8 @@ impl<'a> Council<'a> {
                 site: holder.site.clone(),
             }
         });
-        stated.chain([Change::Council(council), admission]).chain(nominations).collect()
+        let changes = stated.chain(growth.map(|(_, addition)| addition));
+        changes.chain([Change::Council(council), admission]).chain(nominations).collect()
     }
 
     fn draw(&self, rng: &mut ChaCha8Rng) -> Change {
@@ -301,8 +314,8 @@ impl<'a> Council<'a> {
     }
 
     fn sign<T: Motion>(&self, network: &Network, motion: T) -> Signed<T> {
-        let replicas = &self.world.scenario.keys.replicas;
-        let keys = if network.epoch() == 0 { &replicas[..] } else { &self.members[1..] };
+        let replicas = &self.world.scenario.keys.replicas[..network.manifest().replicas.len()];
+        let keys = if network.epoch() == 0 { replicas } else { &self.members[1..] };
         Signed::by(motion, network, keys).expect("these are its signers")
     }
 }

@@ -32,32 +32,34 @@ const UNUSED: usize = 4;
 
 /// Every account, from snapshots that match certified headers and reconcile with each other.
 pub async fn balances(world: &World) -> anyhow::Result<Vec<Balance>> {
-    let World { scenario, watch, .. } = world;
+    let World { scenario, watch, latest, .. } = world;
     let (client, _process) = connect_auditor(world);
-    let states = scenario.network.shards().map(|shard| tallyport_audit::state(&client, shard));
+    if scenario.added_shard().is_some() {
+        follow(&client).await;
+    }
+    let states = latest.shards().map(|shard| tallyport_audit::state(&client, shard));
     let (mut positions, mut balances) = (Vec::new(), Vec::new());
     for ledger in futures::future::try_join_all(states).await? {
         watch.lock().chains.confirm(ledger.header());
         positions.push(ledger.position()?);
         balances.extend(ledger.accounts().map(translate::balance));
     }
-    audit::reconcile(&scenario.network, &positions)?;
+    audit::reconcile(latest, &positions)?;
     balances.sort_unstable_by_key(|balance| balance.account);
     Ok(balances)
 }
 
 /// Looks up each shard's oldest id by that id alone, and one beside it that nobody used.
 pub async fn look_back(world: &World) {
-    let World { scenario, time, watch, findings, .. } = world;
+    let World { time, watch, findings, .. } = world;
     let (client, _process) = connect_auditor(world);
     let look_up = |key| time.by(time.now() + PROMISE, client.lookup(key));
-    for shard in scenario.network.shards() {
+    for shard in world.latest.shards() {
         let oldest = watch.lock().chains.decided(shard).iter().copied().min_by_key(|key| key.id);
         let Some(key) = oldest else { continue };
         // Like a command, it asks the replicas before it says that there is no such cooperative.
         if client.network().shard_of(key.submitter).is_none() {
-            let replicas = scenario.network.shards().flat_map(|it| it.replicas());
-            futures::future::join_all(replicas.map(|it| client.status(it))).await;
+            follow(&client).await;
         }
         let verify = |it: Decided| it.receipt().verify(&world.latest, &mut world.rng());
         let proved = look_up(key).await.map(|found| found.map(verify));
@@ -72,6 +74,12 @@ pub async fn look_back(world: &World) {
             }
         }
     }
+}
+
+/// Has a client learn the amendments from the replicas that it knows.
+async fn follow(client: &Client) {
+    let replicas = client.network().shards().flat_map(|it| it.replicas());
+    futures::future::join_all(replicas.map(|it| client.status(it))).await;
 }
 
 fn connect_auditor(world: &World) -> (Client, Process) {

@@ -5,6 +5,8 @@
 
 mod stored;
 
+use std::sync::LazyLock;
+
 use tallyport_format_1 as format_1;
 use tallyport_protocol::{
     Amount, BookRoots, CooperativeId, Digest, Domain, Era, Holds, KeptFrame, MAX_LIFETIME_MS,
@@ -106,8 +108,16 @@ impl Books {
         }
     }
 
-    /// Begins the books of each slot that is new in `network`. Slots are only ever appended.
+    /// The streams with a shard. They are empty if it was added in a later epoch than these books'.
+    pub fn stream(&self, shard: ShardId) -> &Stream {
+        static EMPTY: LazyLock<Stream> = LazyLock::new(Stream::default);
+        self.streams.get(shard.index()).unwrap_or_else(|| &EMPTY)
+    }
+
+    /// Begins the books of each shard and each slot that is new in `network`. Both are only ever appended.
     pub fn admit(&mut self, network: &Network, shard: ShardId) {
+        self.streams.resize_with(network.shards().len(), Stream::default);
+        self.standing.grow(network.shards().len());
         for (slot, &id) in network.slots(shard).iter().enumerate().skip(self.cooperatives.len()) {
             let first = network.stays(id)[0];
             let mut own = CooperativeState::default();

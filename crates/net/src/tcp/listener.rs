@@ -113,7 +113,7 @@ async fn greet(endpoint: &Endpoint, stream: TcpStream) -> io::Result<Option<Clie
     tokio::select! {
         biased;
         name = endpoint.identity.name_of(&key) => {
-            endpoint.replicas[&name].offer(connection);
+            endpoint.replicas.read()[&name].offer(connection);
             Ok(None)
         }
         grantors = grants::verify(&mut connection.reader, &endpoint.vetting, network, shard, &key) => {

@@ -45,7 +45,7 @@ mod vetting;
 use std::{collections::BTreeMap, io, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use parking_lot::Mutex;
+use parking_lot::{Mutex, RwLock};
 use tallyport_protocol::{Contacts, Network, PublicKey, ReplicaId, SecretKey};
 use tokio::{sync::mpsc, task::JoinSet};
 
@@ -153,7 +153,7 @@ fn session<'a>(
 #[derive(Clone)]
 pub struct Pass {
     identity: Arc<Identity>,
-    outboxes: Arc<[Arc<Outbox>]>,
+    replicas: Arc<Replicas>,
 }
 
 impl Pass {
@@ -162,7 +162,7 @@ impl Pass {
         if let Identity { network, key, role: Role::Client(grants), .. } = &*self.identity {
             let renewed = Arc::new(grants::sign(network, grantors(credentials), &key.public()));
             if mem::replace(&mut *grants.lock(), renewed.clone()).are_fewer_than(&renewed) {
-                self.outboxes.iter().for_each(|it| it.hang_up());
+                self.replicas.read().values().for_each(|it| it.outbox.hang_up());
             }
         }
     }
@@ -172,12 +172,16 @@ impl Pass {
 struct Endpoint {
     identity: Arc<Identity>,
     inbox: Inbox,
-    replicas: BTreeMap<ReplicaId, LinkHandle>,
+    replicas: Arc<Replicas>,
+    /// The tasks of the links with shards that have been added since the start.
+    later_tasks: Mutex<JoinSet<()>>,
     clients: Clients,
     vetting: Vetting,
     coalescer: Coalescer,
     follower: Mutex<Option<Follower>>,
 }
+
+type Replicas = RwLock<BTreeMap<ReplicaId, LinkHandle>>;
 
 type Follower = Box<dyn FnMut(&Network) + Send>;
 
@@ -202,16 +206,36 @@ impl Endpoint {
             .filter(|name| me != Some(name.seat()))
             .map(|name| (name, link::spawn(&mut tasks, &identity, name, &inbox, &coalescer)))
             .collect();
+        let (replicas, later_tasks) = (Arc::new(RwLock::new(replicas)), Mutex::default());
         let clients = Clients::new(inbox.setbacks.clone());
         let vetting = Vetting::new(inbox.setbacks.clone());
-        let endpoint =
-            Self { identity, inbox, replicas, clients, vetting, coalescer, follower: None.into() };
+        let endpoint = Self {
+            identity,
+            inbox,
+            replicas,
+            later_tasks,
+            clients,
+            vetting,
+            coalescer,
+            follower: None.into(),
+        };
         (Arc::new(endpoint), tasks, pump, events)
+    }
+
+    /// Makes the links with the shards that this network has added.
+    fn add_links(&self, network: &Network) {
+        let Self { identity, inbox, coalescer, .. } = self;
+        let (mut links, mut tasks) = (self.replicas.write(), self.later_tasks.lock());
+        let names = network.manifest().replicas.iter().map(|it| it.id);
+        for name in names.filter(|&it| identity.replica() != Some(it)) {
+            let spawn = || link::spawn(&mut tasks, identity, name, inbox, coalescer);
+            links.entry(name).or_insert_with(spawn);
+        }
     }
 
     fn with_outbox(&self, peer: Peer, act: impl FnOnce(&Outbox)) {
         match peer {
-            Peer::Replica(id) => self.replicas.get(&id).map(|link| act(&link.outbox)),
+            Peer::Replica(id) => self.replicas.read().get(&id).map(|link| act(&link.outbox)),
             Peer::Client(id) => self.clients.outbox(id).map(|outbox| act(&outbox)),
         };
     }
@@ -244,8 +268,7 @@ impl TcpLinks {
 
     /// What it presents, if it is a client's.
     pub fn pass(&self) -> Pass {
-        let outboxes = self.endpoint.replicas.values().map(|it| it.outbox.clone()).collect();
-        Pass { identity: self.endpoint.identity.clone(), outboxes }
+        Pass { identity: self.endpoint.identity.clone(), replicas: self.endpoint.replicas.clone() }
     }
 
     /// What the runtime's thread must wait on for [`Links::coalesce_wakeups`] to have any effect. A client must
@@ -286,8 +309,9 @@ impl Links for TcpLinks {
         identity.network.adopt(contacts.network());
         identity.network.adopt_rekeys(contacts.network());
         clients.unseat_outdated(&identity.network);
+        self.endpoint.add_links(contacts.network());
         let before = identity.contacts.send_replace(contacts.clone());
-        for (&name, link) in replicas {
+        for (&name, link) in &*replicas.read() {
             // A link that works is kept when only the address changes, since its replica may move later.
             if before.get(name).map(|it| it.key) != contacts.get(name).map(|it| it.key) {
                 link.outbox.hang_up();

@@ -9,6 +9,7 @@ mod credits;
 mod epochs;
 mod forged;
 mod genuine;
+mod growth;
 mod halts;
 mod lapses;
 mod manifests;
@@ -66,9 +67,11 @@ fn generate() -> Value {
     resumes::add(&mut cases, &mint, &resumed);
     amendments::add_receipts(&mut cases, &mint);
     halts::add_receipts(&mut cases, &mint);
+    growth::add_receipts(&mut cases, &mint);
     let mut manifests = manifests::all(&mint.network, &odd.network, &resumed.network);
     manifests.extend(amendments::manifests(&mint));
     manifests.extend(halts::manifests(&mint));
+    manifests.extend(growth::manifests(&mint));
     json!({ "manifests": manifests, "receipts": cases.list })
 }
 

@@ -27,8 +27,10 @@ impl Reach {
     }
 }
 
-fn raise(reach: &mut [Reach], view: u64, heads: impl Iterator<Item = StreamHead>) {
-    for (reach, StreamHead { sent, received, .. }) in reach.iter_mut().zip(heads) {
+fn raise(reach: &mut Vec<Reach>, view: u64, heads: impl Iterator<Item = StreamHead>) {
+    for (index, StreamHead { sent, received, .. }) in heads.enumerate() {
+        reach.resize(reach.len().max(index + 1), Reach::default());
+        let reach = &mut reach[index];
         let (sent, received) = (reach.sent.max(sent), reach.received.max(received));
         *reach = Reach { sent, received, view: reach.view.max(view) };
     }
@@ -52,8 +54,9 @@ impl Chain {
     }
 
     /// By shard, the furthest that the tip goes, or any block that was executed on a quorum's word.
+    /// It lacks the shards that were added after all of those.
     pub fn reach(&self) -> Vec<Reach> {
-        let mut reach = vec![Reach::default(); self.ledger.network().shards().len()];
+        let mut reach = Vec::new();
         raise(&mut reach, self.tip().view, self.ledger.stream_heads());
         let vouched = self.candidates.values().filter(|candidate| candidate.is_vouched);
         for draft in vouched.filter_map(|candidate| candidate.draft.as_ref()) {

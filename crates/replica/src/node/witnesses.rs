@@ -73,7 +73,7 @@ impl Node {
     /// The proof of a new epoch may be a block of this shard, whoever has brought it.
     pub(super) fn heed_epoch(&mut self, now: Duration) {
         let network = self.host.network.proved();
-        if self.sync.is_new_epoch(network.epoch(), now)
+        if self.sync.is_new_epoch(network, now)
             && let Some(proof) = network.enactment(network.epoch()).and_then(|it| it.proof)
         {
             self.show(None, &proof.certified);

@@ -160,6 +160,7 @@ impl Folder {
             })?;
         let parse_opening = |text: &str| OpeningBalances::from_csv(text.as_bytes());
         let opening = match network.genesis().opening {
+            _ if network.addition_of(id.shard).is_some() => None,
             Opening::Imported { .. } | Opening::Inherited { .. } => {
                 let file = path.join(settings.opening);
                 fs::File::open(&file).map_err(|problem| bad_file(&file, problem))?;

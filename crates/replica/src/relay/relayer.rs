@@ -25,8 +25,8 @@ use std::{iter::zip, mem, ops::Range, time::Duration};
 use rand::{Rng, seq::IteratorRandom};
 use tallyport_ledger::{Branch, Ledger};
 use tallyport_protocol::{
-    Certificate, Delivery, Digest, Evidence, Header, Network, QUORUM, REPLICAS, ReplicaId, ShardId,
-    TaggedHead, Tags, Vote,
+    ByShard, Certificate, Delivery, Digest, Evidence, Header, Network, QUORUM, REPLICAS, ReplicaId,
+    ShardId, TaggedHead, Tags, Vote,
     leaders::{self, Rotation},
 };
 
@@ -67,7 +67,7 @@ pub(crate) struct Turnout {
 
 pub(super) struct Relayer {
     me: ReplicaId,
-    routes: Vec<Route>,
+    routes: ByShard<Route>,
     /// Each replica's latest tags, ascending by shard, and the view of the vote that they are on.
     tags: [(u64, Vec<(ShardId, Tags)>); REPLICAS],
     /// Until when the latest final block's slices may wait for tags, if they have not left.
@@ -188,7 +188,7 @@ impl Relayer {
     pub fn new(network: &Network, me: ReplicaId) -> Self {
         Self {
             me,
-            routes: vec![Route::default(); network.shards().len()],
+            routes: ByShard::new(network, |_| Route::default()),
             tags: Default::default(),
             owed_by: None,
         }
@@ -267,7 +267,7 @@ impl Relay {
     ) -> Vec<Envelope> {
         let mut shares = <[Vec<(ShardId, Tags)>; REPLICAS]>::default();
         chain.on_branch(block, |state| {
-            let routes = host.network.shards().zip(&self.relayer.routes);
+            let routes = host.network.shards().zip(self.relayer.routes.iter());
             let owed = Vec::from_iter(routes.filter(|&(shard, route)| {
                 state.awaits_acknowledgement(shard) || state.received(shard) > route.answered
             }));
@@ -337,7 +337,7 @@ impl Relay {
             intervals.map(|it| (it * ACKNOWLEDGING_BLOCKS).max(schedule.pace().heartbeat()));
 
         let is_busy = schedule.is_busy();
-        for receiver in host.network.shards() {
+        for receiver in ledger.network().shards() {
             let route = &mut self.relayer.routes[receiver.index()];
             // Every proposer repeats what is overdue. A timer could always fall on a liar's turn.
             let urgency = route.urgency(ledger.unacknowledged(receiver), now, patience);
@@ -386,7 +386,7 @@ impl Relay {
             let is_due = relayer.routes[receiver.index()].is_silent(now, silence);
             is_due.then(|| relayer.copy(host, chain, receiver))?
         };
-        host.network.shards().filter_map(copy).collect()
+        chain.ledger().network().shards().filter_map(copy).collect()
     }
 }
 

@@ -40,7 +40,7 @@ use std::{collections::VecDeque, mem, time::Duration};
 
 use rand::{CryptoRng, Rng, RngExt};
 use tallyport_protocol::{
-    Block, Certificate, Digest, FAULTS, Nonce, QUORUM, REPLICAS, ReplicaId, SignatureBatch,
+    Block, Certificate, Digest, FAULTS, Network, Nonce, QUORUM, REPLICAS, ReplicaId, SignatureBatch,
 };
 use tallyport_store::Log;
 
@@ -213,8 +213,8 @@ impl Synchronizer {
     }
 
     /// Whether this replica still hears witnesses, and has only now learnt of this epoch.
-    pub fn is_new_epoch(&mut self, epoch: u32, now: Duration) -> bool {
-        self.witnesses().is_some_and(|it| it.heard_epoch(epoch, now))
+    pub fn is_new_epoch(&mut self, network: &Network, now: Duration) -> bool {
+        self.witnesses().is_some_and(|it| it.heard_epoch(network, now))
     }
 
     /// Whether this replica has just started, and must first get a block that a witness has shown.

@@ -22,7 +22,7 @@
 //! [`GATEWAY_TIME`], in which any that is up has dialled it again. A client may show ever later headers
 //! until the silent have had their time, and after that each cooperative is heard once more.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, iter, time::Duration};
 
 use tallyport_net::Rights;
 use tallyport_protocol::{CooperativeId, FAULTS, Network, QUORUM, REPLICAS, ReplicaId, ShardId};
@@ -125,11 +125,12 @@ impl Witnesses {
         self.started_peers.count_ones() as usize
     }
 
-    /// Returns whether this epoch is news.
-    pub fn heard_epoch(&mut self, epoch: u32, now: Duration) -> bool {
-        let is_new = self.epoch.0 < epoch;
+    /// Returns whether this network's epoch is news. Each shard that it has added is a witness too.
+    pub fn heard_epoch(&mut self, network: &Network, now: Duration) -> bool {
+        let is_new = self.epoch.0 < network.epoch();
         if is_new {
-            self.epoch = (epoch, now);
+            self.epoch = (network.epoch(), now);
+            self.seen.resize(self.seen.len().max(network.shards().len()), Default::default());
         }
         is_new
     }
@@ -169,7 +170,9 @@ impl Witnesses {
     }
 
     pub fn heard_outsider(&mut self, ReplicaId { shard, index }: ReplicaId, seen: Reach) {
-        self.seen[shard.index()][usize::from(index)].get_or_insert(seen);
+        if let Some(replicas) = self.seen.get_mut(shard.index()) {
+            replicas[usize::from(index)].get_or_insert(seen);
+        }
     }
 
     /// Takes the view of a verified header, which is the latest that anyone has shown.
@@ -223,7 +226,7 @@ impl Witnesses {
 
     /// The shards that have seen more than this replica's notarized blocks account for.
     pub fn objectors(&self, own: &[Reach]) -> Vec<ShardId> {
-        let shards = (0..).map(ShardId).zip(own.iter().copied().zip(&self.seen));
+        let shards = (0..).map(ShardId).zip(padded(own).zip(&self.seen));
         let objects = |own: Reach, seen| !own.covers(proved(seen, Reach::default()));
         shards.filter(|&(_, (own, seen))| objects(own, seen)).map(|(shard, _)| shard).collect()
     }
@@ -232,11 +235,16 @@ impl Witnesses {
     /// are not enough: two may be behind, and two may lie.
     fn have_heard(&self, own: &[Reach]) -> Vec<bool> {
         let most = Reach { sent: u64::MAX, received: u64::MAX, view: u64::MAX };
-        let shards = (0..).map(ShardId).zip(own.iter().copied().zip(&self.seen));
+        let shards = (0..).map(ShardId).zip(padded(own).zip(&self.seen));
         Vec::from_iter(shards.map(|(shard, (own, seen))| {
             shard == self.me || !seen.contains(&None) || own.covers(proved(seen, most))
         }))
     }
+}
+
+/// A replica reaches nowhere with a shard that was added after its last block.
+fn padded(own: &[Reach]) -> impl Iterator<Item = Reach> {
+    own.iter().copied().chain(iter::repeat(Reach::default()))
 }
 
 /// The most that three replicas of a shard have said, if the silent ones are taken to say `presumed`.

@@ -150,7 +150,7 @@ fn reopen(args: &Args, matches: &ArgMatches) -> Result<NetworkFolder> {
     let cooperatives = network.first().manifest().cooperatives.len() as u64;
     let retention_days = args.network.retention_days.unwrap_or_default();
     let flags: [(&str, u64, Option<u64>); _] = [
-        ("shards", asked.shards.into(), Some(network.shards().len() as u64)),
+        ("shards", asked.shards.into(), Some(network.first().shards().len() as u64)),
         ("cooperatives", asked.cooperatives.into(), Some(cooperatives)),
         ("accounts_per_cooperative", asked.accounts_per_cooperative.into(), accounts),
         ("opening_balance", asked.opening_balance, size.map(|size| size.opening_balance)),
@@ -223,6 +223,10 @@ async fn serve(
                 format!("Replica {replica} has been replaced."),
                 json!({ "event": "replaced", "replica": replica }),
             );
+        }
+        for shard in local.start_added()?.iter().filter(|it| it.index == 0).map(|it| it.shard) {
+            let json = json!({ "event": "added", "shard": shard });
+            say(format, format!("Shard {shard} has been added."), json);
         }
         _ = tokio::time::timeout(SUCCESSOR_POLL, child_ended.recv()).await;
     }

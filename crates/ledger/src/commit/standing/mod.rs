@@ -57,7 +57,7 @@ pub(crate) struct Standing {
 impl Standing {
     /// The state at genesis, when every account is on offer and no vote has been given.
     pub fn new(network: &Network, shard: ShardId, accounts: &Table) -> Self {
-        let (residents, shards) = (network.residents(shard), network.shards().len());
+        let residents = network.residents(shard);
         let open = accounts
             .iter(network.resident_slots(shard))
             .filter(|(_, it)| it.status == AccountStatus::Open);
@@ -67,12 +67,19 @@ impl Standing {
             let members = std::iter::from_fn(|| Some(open.next_if(is_member)?.member));
             offer.replace(Cover::new(cooperative, members).into());
         }
-        Self {
-            offer,
-            given: (0..shards).map(|_| Given::default()).collect(),
-            is_due: vec![false; shards],
-            held: (0..shards).map(|_| Covers::default()).collect(),
-            leases: vec![Lease::default(); shards],
+        let (given, is_due, held, leases) = Default::default();
+        let mut standing = Self { offer, given, is_due, held, leases };
+        standing.grow(network.shards().len());
+        standing
+    }
+
+    /// Makes room for this many shards. No vote stands between this shard and a new one.
+    pub fn grow(&mut self, shards: usize) {
+        if self.leases.len() < shards {
+            self.given.edit().resize_with(shards, Given::default);
+            self.is_due.resize(shards, false);
+            self.held.edit().resize_with(shards, Covers::default);
+            self.leases.resize_with(shards, Lease::default);
         }
     }
 

@@ -21,8 +21,8 @@ use std::{
 use rand::CryptoRng;
 use tallyport_net::{ClientId, Setbacks};
 use tallyport_protocol::{
-    CooperativeId, Decision, DecisionProof, Finality, LiveNetwork, PROMISE, ProofError, ReplicaId,
-    Request, RequestKey, ShardId, Timing,
+    ByShard, CooperativeId, Decision, DecisionProof, Finality, LiveNetwork, PROMISE, ProofError,
+    ReplicaId, Request, RequestKey, ShardId, Timing,
     wire::{MAX_ITEMS, WARY_FOR},
 };
 
@@ -60,8 +60,8 @@ pub(crate) struct Collector {
     home: ShardId,
     setbacks: Setbacks,
     /// By shard.
-    sources: Vec<Source>,
-    early: Vec<Vec<Early>>,
+    sources: ByShard<Source>,
+    early: ByShard<Vec<Early>>,
     /// Each cooperative's clients that have made this replica their relay.
     relayed: BTreeMap<CooperativeId, Vec<ClientId>>,
     /// Until when certificates are checked, for each client that has had a false proof.
@@ -96,12 +96,13 @@ struct Early {
 
 impl Collector {
     pub fn new(network: &LiveNetwork, me: ReplicaId, setbacks: Setbacks) -> Self {
+        let live = network.clone();
         Self {
             network: network.clone(),
             home: me.shard,
             setbacks,
-            sources: network.shards().map(|shard| Source::new(network, me, shard)).collect(),
-            early: network.shards().map(|_| Vec::new()).collect(),
+            sources: ByShard::new(network, move |shard| Source::new(&live, me, shard)),
+            early: ByShard::new(network, |_| Vec::new()),
             relayed: BTreeMap::new(),
             wary: BTreeMap::new(),
             commits: BTreeMap::new(),

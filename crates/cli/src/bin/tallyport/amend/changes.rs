@@ -10,7 +10,7 @@ use tallyport_protocol::{
     PublicKey, Replica, ReplicaId, ShardId, Timing,
 };
 
-use super::{formats::Readiness, key_room::KeyRoom, resumes, seats::await_nominee};
+use super::{formats::Readiness, growth, key_room::KeyRoom, resumes, seats::await_nominee};
 use crate::session::Session;
 
 /// A change as it is typed. A key that is left out is made in the folder, unless the change is only proposed.
@@ -26,6 +26,8 @@ pub enum Wish {
         #[command(flatten)]
         limits: LimitFlags,
     },
+    /// Add a shard, with the next number and no cooperative
+    AddShard(growth::Args),
     /// Stop a cooperative's accounts from paying, being paid and changing
     Suspend {
         #[arg(value_name = "COOP", help = "The cooperative")]
@@ -289,6 +291,7 @@ impl Wish {
                     .chain(of_keys)
                     .collect());
             }
+            Self::AddShard(args) => return args.changes(folder, network, makes_keys),
             Self::Suspend { cooperative } => {
                 let (cooperative, membership) = member(cooperative)?;
                 ensure!(!membership.is_suspended, "cooperative {cooperative} is suspended already");

@@ -5,6 +5,7 @@
 //! | This one | The way of a proposal: it is made, shown, signed and submitted |
 //! | `changes` | The flags of each change |
 //! | `formats` | Whether the replicas can run a new format |
+//! | `growth` | Adding shards |
 //! | `rekey` | A cooperative's change of its own key, which needs its recovery key and not the council |
 //! | `resumes` | Halting a lost shard, and resuming it |
 //! | `seats` | Replacing a replica |
@@ -14,6 +15,7 @@
 
 mod changes;
 mod formats;
+mod growth;
 mod key_room;
 mod rekey;
 mod resumes;
@@ -65,7 +67,7 @@ enum Command {
         #[arg(value_name = "SHARD-INDEX", required = true)]
         seats: Vec<ReplicaId>,
     },
-    /// Make the key and the folder of a replica that the council is to nominate. It needs no network
+    /// Make the key and the folder of a replica that the council is to nominate, or to add with its shard. It needs no network
     NewReplica {
         /// The seat that it is for
         #[arg(value_name = "SHARD-INDEX")]
@@ -224,7 +226,14 @@ async fn enact_wish(session: &Session, wish: &Wish) -> Result<Answer> {
         changes = changes::founding(&session.folder)?;
     }
     wish.add_to(&mut changes, session, true).await?;
-    enact(session, draft(session, round, changes)?).await
+    let shards = session.network().shards().len();
+    let answer = enact(session, draft(session, round, changes)?).await?;
+    match wish {
+        Wish::AddShard(it) if it.is_local() && answer.verdict() == Verdict::Success => {
+            growth::await_service(session, shards, answer).await
+        }
+        _ => Ok(answer),
+    }
 }
 
 /// Those in the folder, if nobody else need sign. A signature that leads nowhere would use up its round.

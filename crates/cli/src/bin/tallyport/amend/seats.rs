@@ -22,19 +22,21 @@ use crate::{
 
 const POLL: Duration = Duration::from_millis(50);
 
-/// Makes the folder of a replica that is to be nominated. It needs no network.
+/// Makes the folder of a replica that is to be nominated, or added with its shard. It needs no network.
 pub fn new_replica(session: &Session, seat: ReplicaId) -> Result<Answer> {
     let (folder, key) = (&session.folder, SecretKey::generate(&mut rand::rng()));
-    changes::holder(folder, seat)?;
+    let network = session.network();
+    let is_of_genesis = network.first().has_shard(seat.shard);
+    ensure!(seat.seat() == seat, "there is no replica {seat}");
     let (path, public) = (folder.replica_path(seat), key.public());
     ensure!(
         !path.exists(),
         "{} exists already: a new replica needs a folder of its own",
         path.display()
     );
-    let is_generated = matches!(session.network().genesis().opening, Opening::Generated { .. });
+    let is_generated = matches!(network.genesis().opening, Opening::Generated { .. });
     ensure!(
-        is_generated || folder.path().join("opening.csv").exists(),
+        is_generated || !is_of_genesis || folder.path().join("opening.csv").exists(),
         "a replica needs the network's opening.csv, beside its manifest"
     );
     tallyport_replica::provision(&path, &key)?;
@@ -45,7 +47,14 @@ pub fn new_replica(session: &Session, seat: ReplicaId) -> Result<Answer> {
         keyword(Verdict::Success, "Made"),
         path.display()
     );
-    Ok(Answer::new(Verdict::Success, text, json!({ "replica": seat, "key": public })))
+    let answer = Answer::new(Verdict::Success, text, json!({ "replica": seat, "key": public }));
+    Ok(match network.has_shard(seat.shard) {
+        true => answer,
+        false => answer.paragraph(format!(
+            "This folder's manifest has no shard {}, so the replica starts once `amend add-shard` has added it.",
+            seat.shard
+        )),
+    })
 }
 
 /// Waits until more replicas than can be faulty say that a seat's nominee is ready.

@@ -105,7 +105,11 @@ async fn running_tips(client: &Client, network: &Network) -> Vec<CertifiedBooks>
 }
 
 /// The first of these shards that makes no blocks in all of the command's timeout.
-async fn first_silent(session: &Session, client: &Client, shards: &[ShardId]) -> Option<ShardId> {
+pub async fn first_silent(
+    session: &Session,
+    client: &Client,
+    shards: &[ShardId],
+) -> Option<ShardId> {
     let pulse = async |shard| {
         while client.pulse(shard).await.is_err() {
             sleep(PAUSE).await;

@@ -4,17 +4,19 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use tallyport::council::{Proposal, Proposed};
 use tallyport_protocol::{
-    Amendment, Bounds, Change, Council, Fence, Limits, Motion, Network, Pacing, Resume, Signed,
+    Amendment, Bounds, Change, Council, Fence, Limits, Motion, Network, Pacing, Resume, ShardId,
+    Signed,
 };
 
 use crate::{
     answer::{Answer, Verdict, keyword},
-    layout::{count, decimals},
+    layout::{count, date, decimals},
 };
 
 /// A line for each change of the amendment that follows `network`.
 fn of_changes(changes: &[Change], network: &Network) -> String {
     let mut numbers = network.manifest().cooperatives.len()..;
+    let mut shards = (network.shards().len() as u16..).map(ShardId);
     let most = |Limits { accounts, records, issued }: &Limits| {
         let issued = network.exponent().show(*issued);
         format!(
@@ -86,6 +88,18 @@ fn of_changes(changes: &[Change], network: &Network) -> String {
                 "Cooperative {number} joins, on shard {shard},{halted} with {}.{}",
                 most(limits),
                 both(*key, *recovery)
+            )
+        }
+        Change::AddShard(added) => {
+            let shard = shards.next().expect("it has no end");
+            let seats = shard.replicas().zip(&added.replicas).map(|(seat, it)| {
+                let (address, site) = (it.address.escape_default(), it.site.escape_default());
+                format!("\n      {seat} at {address}, in site {site}, key {}", it.key)
+            });
+            format!(
+                "Shard {shard} is added, as planned at {}. It has no cooperative yet. Every program and verifier must be of a release that knows this change.{}",
+                date(added.planned_ms),
+                String::from_iter(seats)
             )
         }
         Change::Suspend { cooperative } => {
@@ -205,6 +219,8 @@ pub fn of_enacted(verdict: Verdict, word: &str, network: &Network, epoch: u32) -
     let mut admitted = before.manifest().cooperatives.len()..network.manifest().cooperatives.len();
     let answer =
         admitted.next().into_iter().fold(answer, |it, first| it.field("cooperative", first));
+    let added = network.shards().nth(before.shards().len());
+    let answer = added.into_iter().fold(answer, |it, first| it.field("shard", first.0));
     answer.paragraph(of_epoch(network))
 }
 

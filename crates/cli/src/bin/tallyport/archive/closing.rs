@@ -222,10 +222,13 @@ impl Closing {
     }
 
     fn is_one_moment(&self) -> bool {
+        // A state may be from before the other shard was added.
+        let head =
+            |of: &State, with: &ShardId| of.heads.get(with.index()).copied().unwrap_or_default();
         self.states.iter().all(|(sender, sent)| {
-            self.states.iter().all(|(receiver, taken)| {
-                sent.heads[receiver.index()].sent == taken.heads[sender.index()].received
-            })
+            self.states
+                .iter()
+                .all(|(receiver, taken)| head(sent, receiver).sent == head(taken, sender).received)
         })
     }
 }

@@ -14,6 +14,7 @@
 //! shard is asked for its amendments, before the cuts are found and again before they are made.
 
 use std::{
+    collections::BTreeMap,
     pin::pin,
     time::{Duration, SystemTime},
 };
@@ -126,11 +127,11 @@ pub async fn run(Args { yes, network_ended, source }: Args) -> Result<Answer> {
 async fn hear_every_shard(Source { session, .. }: &Source) -> Result<(), Answer> {
     let (network, deadline) = (session.network(), Instant::now() + session.timeout);
     // An amendment may change who speaks for a shard, so only an answer in the latest epoch counts.
-    let mut heard_in = vec![None; network.shards().len()];
+    let mut heard_in = BTreeMap::new();
     let mut asked_in = None;
     loop {
         let epoch = Some(network.epoch());
-        let is_unheard = |it: &ShardId| !network.is_halted(*it) && heard_in[it.index()] != epoch;
+        let is_unheard = |it: &ShardId| !network.is_halted(*it) && heard_in.get(it) != Some(&epoch);
         let unheard = Vec::from_iter(network.shards().filter(is_unheard));
         if unheard.is_empty() {
             return Ok(());
@@ -151,7 +152,7 @@ async fn hear_every_shard(Source { session, .. }: &Source) -> Result<(), Answer>
         let mut answers =
             pin!(stream::iter(unheard).map(ask).buffer_unordered(SHARDS_ASKED_AT_ONCE));
         while let Some((shard, is_heard)) = answers.next().await {
-            heard_in[shard.index()] = epoch.filter(|_| is_heard);
+            heard_in.insert(shard, epoch.filter(|_| is_heard));
         }
     }
 }

@@ -38,7 +38,7 @@ pub async fn run(Args { dir, location, trial }: Args) -> Result<Answer> {
         return Ok(Answer::new(Verdict::Success, "The store works.", json!({})));
     }
     let folder = NetworkFolder::open(&dir)?;
-    let held = folder.held();
+    let held = folder.held_or_prepared();
     ensure!(!held.is_empty(), "{} has no replica", dir.display());
     try_as_the_service(&dir, &location)?;
     archive::choose(&folder, &location)?;
