@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use tallyport_protocol::{
-    Digest, Fence, Header, Inputs, Network, Request, RequestId, RequestKey, ShardId, SignedRequest,
-    Stamp, TaggedHead, Verified, leaders, threads::Threads,
+    Amendment, Digest, Fence, Header, Inputs, Network, Request, RequestId, RequestKey, ShardId,
+    SignedRequest, Stamp, TaggedHead, Verified, leaders, threads::Threads,
 };
 
 use crate::{
@@ -119,7 +119,10 @@ impl<'a> Branch<'a> {
 
     /// The earliest time of the steady clock at which a reservation will expire.
     pub fn next_expiry_ms(&self) -> Option<u64> {
-        self.books.cooperatives.iter().filter_map(|own| own.reservations.next_deadline_ms()).min()
+        let served = self.books.served();
+        served
+            .filter_map(|own| Some(own.added.clock.on_shard(own.reservations.next_deadline_ms()?)))
+            .min()
     }
 
     /// Whether a reservation needs a block at this date: its time is up, or the steady clock is about to lose count.
@@ -127,6 +130,22 @@ impl<'a> Branch<'a> {
         let step_ms = date_ms.saturating_sub(self.header.time_ms);
         let now_ms = self.books.steady_clock().now_ms().saturating_add(step_ms);
         self.next_expiry_ms().is_some_and(|it| it <= now_ms || SteadyClock::is_step_long(step_ms))
+    }
+
+    /// Whether a block at this date has a use for a move of this shard's that has no flaw: it would begin a try, or one is under way.
+    pub fn wants_move(&self, amendment: &Amendment, date_ms: u64) -> bool {
+        let here = (&**self.next_network(), self.header.shard);
+        self.books.wants_move(here, amendment, self.elapsed_ms(date_ms))
+    }
+
+    /// Whether the next block would ignore this fence, because the shard has agreed to the round's move.
+    pub fn defers(&self, fence: &Fence) -> bool {
+        self.books.has_answered(fence.round)
+    }
+
+    /// Whether the pause before a move needs a block.
+    pub fn is_pause_due(&self) -> bool {
+        self.books.is_pause_due(self.next_network(), self.header.shard)
     }
 
     /// The elapsed time that a block at this date would have.
@@ -223,7 +242,9 @@ impl<'a> Branch<'a> {
 
         let shelf_life = execution.shelf_life;
         let Execution { accounts, ids, mut books, decisions, requests, daybook, .. } = execution;
-        let next_network = books.amending.end_block(network, inputs.amendment.as_deref());
+        let step =
+            inputs.amendment.as_deref().filter(|it| books.permits(network, parent.shard, it));
+        let next_network = books.amending.end_block(network, step);
         books.salt = inputs.salt.or(books.salt);
 
         books.note_holds(network, parent.shard);
@@ -268,7 +289,7 @@ impl<'a> Branch<'a> {
             _ => parent.booked_ms(),
         };
         let step_ms = SteadyClock::step_ms(time_ms.saturating_sub(parent.time_ms));
-        let header = header.booked_after(booked_ms, step_ms);
+        let header = header.booked_after(booked_ms.max(books.added.least_booked_ms), step_ms);
         Draft {
             network: network.clone(),
             next_network: after_resume(&ledger.known, &header, next_network),

@@ -5,11 +5,14 @@
 
 use std::collections::BTreeSet;
 
-use tallyport_protocol::{CooperativeId, Header, Inputs, Network, ShardId, SignedRequest, leaders};
+use tallyport_protocol::{
+    CooperativeId, Header, Inputs, Message, Network, ShardId, SignedRequest, leaders,
+};
 
 use crate::{
     books::Books,
     commit::{Room, Turns, Waiting, demands},
+    moving::Pauses,
     stream::{Stream, light_load},
     timers::Timers,
 };
@@ -24,6 +27,7 @@ pub struct Forecast<'a> {
     streams: Vec<Stream>,
     waiting: &'a Waiting,
     turns: &'a Turns,
+    pauses: Pauses,
     /// The shards whose streams are kept for a cooperative that is further up the line.
     kept: BTreeSet<ShardId>,
 }
@@ -44,11 +48,31 @@ impl<'a> Forecast<'a> {
         }
         timers.witness(leaders::leader(shard, view), inputs.ahead_ms, time_ms != parent.time_ms);
         streams.iter_mut().for_each(|stream| stream.wait(step_ms));
+        let mut pauses = books.added.pauses.clone();
+        pauses.follow(network, parent);
         for delivery in &inputs.deliveries {
-            streams[delivery.source.index()].receive(delivery, light_load(network), &timers);
+            let source = delivery.source;
+            let batches = streams[source.index()].receive(delivery, light_load(network), &timers);
+            // A block can start what its own deliveries have freed.
+            let batches = if pauses.holds_any() { batches } else { &[] };
+            for message in batches.iter().flat_map(|it| &it.messages) {
+                if let Message::Pausing(step) = message {
+                    pauses.take(network, source, step);
+                }
+            }
         }
         let Books { waiting, turns, .. } = books;
-        Self { network, shard, time_ms, timers, streams, waiting, turns, kept: BTreeSet::new() }
+        Self {
+            network,
+            shard,
+            time_ms,
+            timers,
+            streams,
+            waiting,
+            turns,
+            pauses,
+            kept: BTreeSet::new(),
+        }
     }
 
     /// Whether the block may start a frame with this deadline.
@@ -92,7 +116,13 @@ impl<'a> Forecast<'a> {
     }
 
     fn room(&self, signed: &SignedRequest) -> Room {
-        Room::find(self.network, self.shard, (&self.streams, self.waiting), signed, self.time_ms)
+        Room::find(
+            self.network,
+            self.shard,
+            (&self.streams, self.waiting, &self.pauses),
+            signed,
+            self.time_ms,
+        )
     }
 
     fn fill(&mut self, signed: &SignedRequest) {

@@ -9,7 +9,13 @@
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{Digest, Domain, Header, RequestId, Switch, format};
 
-use crate::{books::Books, commit::KeyTable, moving::Role, stream::Stream, timers::SteadyClock};
+use crate::{
+    books::Books,
+    commit::KeyTable,
+    moving::{OwnClock, Pauses, Role},
+    stream::Stream,
+    timers::SteadyClock,
+};
 
 const ADDITIONS: Domain = Domain::new("tallyport additions");
 
@@ -20,6 +26,9 @@ pub(crate) struct ShardAdditions {
     pub began_after: u64,
     /// See [`Books::steady_clock`].
     pub steady_clock: SteadyClock,
+    pub pauses: Pauses,
+    /// The latest booked date that a cooperative has brought along.
+    pub least_booked_ms: u64,
 }
 
 /// What it adds to each cooperative's.
@@ -33,6 +42,7 @@ pub(crate) struct CooperativeAdditions {
     pub once: [KeyTable; 2],
     /// Whether the shard serves this slot.
     pub role: Role,
+    pub clock: OwnClock,
 }
 
 impl CooperativeAdditions {
@@ -44,7 +54,7 @@ impl CooperativeAdditions {
 
     /// What each block hashes of it. Anything large is here by its digest.
     fn summary(&self) -> impl BorshSerialize {
-        (self.earlier_entries, self.switched_ms, &self.role)
+        (self.earlier_entries, self.switched_ms, &self.role, self.clock)
     }
 }
 

@@ -20,12 +20,14 @@ impl Ledger {
     /// An undecided holder has moved nothing in the balances that go with them, so it is aborted there. An alias gets its holder's
     /// state, since no receipt will tell that. If that is a commit its tag becomes 0, because the holder has not paid for this key.
     pub fn bequest(&self) -> impl Iterator<Item = ((CooperativeId, OnceTable), InheritedTable)> {
-        let steady_ms = self.books.steady_clock().now_ms();
-        let residents = self.served().map(|(slot, id)| (id, &self.books.cooperatives[slot]));
-        let tables = residents
-            .flat_map(|(id, own)| OnceTable::ALL.map(|it| ((id, it), &own.added.once[it.index()])));
-        let used = tables.filter(|(_, it)| !it.records.is_empty() || it.floor_ms > 0);
-        used.map(move |(whose, KeyTable { records, floor_ms })| {
+        let residents = self
+            .served()
+            .map(|(slot, id)| (id, &self.books.cooperatives[slot], self.books.own_now_ms(slot)));
+        let tables = residents.flat_map(|(id, own, steady_ms)| {
+            OnceTable::ALL.map(|it| ((id, it), &own.added.once[it.index()], steady_ms))
+        });
+        let used = tables.filter(|(_, it, _)| !it.records.is_empty() || it.floor_ms > 0);
+        used.map(|(whose, KeyTable { records, floor_ms }, steady_ms)| {
             let held = records.iter().filter(|(_, it)| it.state != OnceState::Alias);
             let states = BTreeMap::from_iter(held.map(|(_, it)| (it.holder, it.state)));
             let records = records.iter().map(|&(key, record)| {

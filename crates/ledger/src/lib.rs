@@ -48,6 +48,7 @@ pub use crate::{
     decisions::Decisions,
     forecast::Forecast,
     ids::Admission,
+    moving::MoveProgress,
     snapshot::{Frozen, SnapshotError},
 };
 use crate::{

@@ -7,7 +7,8 @@ use std::sync::Arc;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
-    AccountId, Amount, Credit, Digest, Few, Memo, Reason, RequestKey, SignedRequest, StandingVote,
+    AccountId, Amount, Credit, Digest, Few, Memo, Pausing, Reason, RequestKey, SignedRequest,
+    StandingVote,
 };
 
 /// Home's number for one attempt to commit across shards. It is never used twice, and it ties a
@@ -99,6 +100,8 @@ pub enum Message {
     Release(Digest),
     /// A cooperative's home sends some of its state to the shard that has its copy.
     Part(Part),
+    /// A step of the pause before a move.
+    Pausing(Pausing),
 }
 
 /// Some of a cooperative's state, in an encoding that only the ledger knows.
@@ -116,7 +119,7 @@ impl Part {
 }
 
 impl Message {
-    /// Whether it is a step of a transfer, which somebody may be waiting for. The others keep standing votes and copies up.
+    /// Whether it is a step of a transfer or of a pause, which somebody may be waiting for. The others keep standing votes and copies up.
     pub fn is_of_a_transfer(&self) -> bool {
         !matches!(self, Self::Standing(_) | Self::Heeded(_) | Self::Heartbeat | Self::Part(_))
     }
@@ -129,6 +132,7 @@ impl Message {
             Self::Standing(vote) => 1 + vote.cover.weight(),
             Self::Credit(credit) => 1 + credit.postings.len() as u32,
             Self::Part(part) => 1 + (part.bytes.len() / Part::BYTES_PER_WEIGHT) as u32,
+            Self::Pausing(step) => step.weight(),
             Self::Draw { signed, .. } => 1 + signed.weight(),
             Self::Heeded(_) | Self::Heartbeat | Self::Pledge(_) | Self::Release(_) => 1,
         }

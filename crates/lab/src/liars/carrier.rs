@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use rand::RngExt;
 use tallyport_protocol::{
-    Batch, DecisionProof, Finality, Frame, Message, ReplicaId, Signature, SignedRequest, Slice,
-    StreamHead, Ticket,
+    Batch, CooperativeId, DecisionProof, Finality, Frame, Message, Pausing, ReplicaId, Signature,
+    SignedRequest, Slice, StreamHead, Ticket,
 };
 use tallyport_replica::messages::PeerMessage;
 
@@ -129,6 +129,15 @@ fn reverse(message: &mut Message) {
         Message::Draw { ticket, .. } => ticket.0 += 1,
         Message::Pledge(request) => *message = Message::Release(*request),
         Message::Release(request) => *message = Message::Pledge(*request),
+        Message::Pausing(step) => {
+            *step = match *step {
+                Pausing::Pause { attempt, .. } | Pausing::Quiet(attempt) => Pausing::Go(attempt),
+                Pausing::Flushed(it) | Pausing::Declined(it) | Pausing::Go(it) => {
+                    Pausing::Quiet(it)
+                }
+                Pausing::Arrived(id) => Pausing::Arrived(CooperativeId(id.0 ^ 1)),
+            }
+        }
         Message::Part(part) => part.slot ^= 1,
         Message::Heartbeat => *message = Message::Heeded(1),
     }

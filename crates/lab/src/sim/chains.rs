@@ -266,7 +266,9 @@ impl Chains {
         finals.push(header.digest());
         let started = inputs.requests().filter(|signed| fresh.contains(&signed.request.key));
         self.epochs.follow(shard, [&network, ledger.settled().next_network()], inputs, started)?;
-        if let Some(Step::Amendment { executed_by: Some(_), .. }) = inputs.amendment.as_deref() {
+        if let Some(Step::Amendment { executed_by: Some(_), signed }) = inputs.amendment.as_deref()
+            && signed.motion.moved().next().is_none()
+        {
             self.findings.reached(RarePath::FenceOverridden);
         }
         inputs.nonces.iter().for_each(|&nonce| _ = self.nonces.entry(nonce).or_insert(view));

@@ -15,7 +15,8 @@
 use std::collections::BTreeSet;
 
 use tallyport_protocol::{
-    Domain, Few, Memo, Network, Parties, Posting, Purpose, RequestId, ShardId, Side, SignedRequest,
+    Digest, Domain, Few, Memo, Network, Parties, Posting, Purpose, Reason, Refusal, RequestId,
+    ShardId, Side, SignedRequest,
 };
 
 use super::{Execution, Promise};
@@ -76,17 +77,52 @@ impl<'a> Claim<'a> {
     }
 
     pub fn mark(&self, seen: Seen) -> RequestId {
-        let hash = MARK.hash(&(self.promise.request, seen as u8));
-        self.promise.key.id.with_tail(&hash)
+        mark(self.promise.key.id, self.promise.request, seen)
     }
 }
 
+fn mark(id: RequestId, request: Digest, seen: Seen) -> RequestId {
+    id.with_tail(&MARK.hash(&(request, seen as u8)))
+}
+
 impl Execution<'_> {
+    /// Marks a request as drawn for its co-payers that live at its home. A move may part them from the submitter, or have
+    /// brought them together, and the other shard could then debit them once more.
+    pub(super) fn mark_co_payers(
+        &mut self,
+        signed: &SignedRequest,
+        digest: Digest,
+    ) -> Result<(), Refusal> {
+        if signed.signatures.is_empty() || !self.network.has_format_3() {
+            return Ok(());
+        }
+        let (request, rules) = (&signed.request, self.network.rules());
+        let mark = mark(request.key.id, digest, Seen::Drawn);
+        for payer in request.cosigners(self.network) {
+            let Some(slot) = ids::slot_of_marks(self.network, self.shard, payer) else { continue };
+            let admission =
+                self.ids.of(slot).admission(&self.books.ids[slot], mark, self.now_ms, rules);
+            match admission {
+                Admission::Fresh => self.ids.remember(slot, &mut self.books.ids[slot], mark),
+                // No draw can use it either.
+                Admission::Forgotten => {}
+                Admission::Used | Admission::Premature => {
+                    let mut legs = request.transfer().into_iter().flat_map(|it| it.postings());
+                    let leg =
+                        legs.find(|it| it.account.cooperative == payer).map_or(0, |it| it.leg);
+                    return Err(Refusal { reason: Reason::ShardUnavailable, leg });
+                }
+            }
+        }
+        Ok(())
+    }
+
     /// Whether a draw is in time and permitted, and this shard has not been drawn on for its request before.
     /// Home starts a transfer by its expiry, and waits no longer than the vote deadline.
     pub(super) fn is_new_draw(&self, claim: &Claim<'_>) -> bool {
         let started_ms = self.now_ms.saturating_sub(self.network.rules().vote_deadline_ms.into());
-        self.is_unseen(claim, Seen::Drawn)
+        self.check_arrived(&claim.promise.postings).is_ok()
+            && self.is_unseen(claim, Seen::Drawn)
             && !claim.signed.request.has_expired(started_ms)
             && self.is_permitted(claim)
     }

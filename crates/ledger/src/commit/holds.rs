@@ -14,7 +14,15 @@ impl Execution<'_> {
     /// This shard's vote on its own legs.
     pub(super) fn check(&self, postings: &[Posting]) -> Result<(), Refusal> {
         postings.iter().try_for_each(|it| self.check_membership(it.account, it.leg))?;
+        self.check_arrived(postings)?;
         self.accounts.check(postings)
+    }
+
+    /// Refuses a leg of a cooperative that is still on its way here. Only a shard that was added after the move asks about one.
+    pub(super) fn check_arrived(&self, postings: &[Posting]) -> Result<(), Refusal> {
+        let awaited =
+            postings.iter().find(|it| self.books.added.pauses.awaits(it.account.cooperative));
+        awaited.map_or(Ok(()), |it| Err(Refusal { reason: Reason::ShardUnavailable, leg: it.leg }))
     }
 
     /// Holds the debits that this shard has voted for. One that answers a reservation takes its hold from that.

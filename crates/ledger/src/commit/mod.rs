@@ -34,7 +34,8 @@
 //! | `once.rs` | Keys that let one payment be sent under many ids |
 //! | `supply.rs` | Issuing and redeeming, which alone change how much money there is |
 //!
-//! `room.rs` is back-pressure and `prefetch.rs` is speed. Neither bears on the invariants.
+//! `room.rs` is back-pressure and `prefetch.rs` is speed. Neither bears on the invariants. A transfer runs wholly before a
+//! cooperative's move or wholly after it, which `../moving/pause.rs` sees to.
 //!
 //! # Invariants
 //!
@@ -131,6 +132,7 @@ impl<'a> Execution<'a> {
     /// Executes the block, given the digest of each of its requests.
     pub fn run(&mut self, parent: &Header, leader: u8, inputs: &'a Inputs, mut digests: &[Digest]) {
         let (rules, parent_ms) = (self.network.rules(), parent.time_ms);
+        self.follow_moves(parent);
         let step_ms = self.books.timers.step(parent_ms, self.now_ms, rules);
         if self.network.resumed_from(parent).is_some() {
             self.books.timers.resume();
@@ -173,8 +175,9 @@ impl<'a> Execution<'a> {
         self.sweep_keys(parent.height);
 
         if rules.standing_vote_ms > 0 {
-            self.give_standing_votes();
+            self.books.give_standing_votes();
         }
+        self.tend_pause(parent, inputs.amendment.as_deref());
         self.tend_leases();
         Stream::flush(&mut self.books.streams);
 
@@ -224,6 +227,9 @@ impl<'a> Execution<'a> {
                 Message::Standing(ref vote) => self.heed(source, vote),
                 Message::Heeded(number) => self.books.standing.heeded(source, number),
                 Message::Credit(ref credit) => self.obey_credit(source, credit),
+                Message::Pausing(ref step) => {
+                    self.books.added.pauses.take(self.network, source, step)
+                }
                 Message::Heartbeat | Message::Part(_) => {}
             }
         }
@@ -251,13 +257,13 @@ impl<'a> Execution<'a> {
     /// and gets no decision: it may have committed long ago, and only history can say. Returns whether it started.
     fn admit(&mut self, signed: &'a SignedRequest, digest: Digest, start_by_ms: u64) -> bool {
         let Request { key, action, .. } = &signed.request;
-        let taken = (&self.books.streams[..], &self.books.waiting);
+        let taken = (&self.books.streams[..], &self.books.waiting, &self.books.added.pauses);
         if Room::find(self.network, self.shard, taken, signed, self.now_ms) > Room::InTurn {
             return false;
         }
         let slot =
             ids::slot_of_ids(self.network, self.shard, key.submitter).expect("inputs are verified");
-        if self.books.has_outlived(key.id) {
+        if self.books.has_outlived(key.id) || self.books.added.pauses.awaits(key.submitter) {
             return false;
         }
         let (tally, rules) = (&mut self.books.ids[slot], self.network.rules());
@@ -280,6 +286,8 @@ impl<'a> Execution<'a> {
             Err(Refusal { reason: Reason::Expired, leg: 0 })
         } else if let Some(leg) = signed.unsigned_leg(self.network, self.shard, &digest) {
             Err(Refusal { reason: Reason::NotSigned, leg })
+        } else if let Err(refusal) = self.mark_co_payers(signed, digest) {
+            Err(refusal)
         } else {
             match *action {
                 Action::Account(id, change) => self.change(signed, digest, id, change, deadline_ms),
@@ -349,7 +357,7 @@ impl<'a> Execution<'a> {
         self.network.slot(self.shard, resident).expect("it is a resident")
     }
 
-    fn send(&mut self, receiver: ShardId, message: Message) {
+    pub(crate) fn send(&mut self, receiver: ShardId, message: Message) {
         self.books.streams[receiver.index()].send(message, 0);
     }
 }

@@ -19,13 +19,15 @@
 //!   earlier one's record. While that record exists only an aborted holder is replaced, and afterwards step 1 applies. So two with one
 //!   `until` never both commit, whatever the clocks do.
 
+use std::iter::zip;
+
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
     Once, OnceKey, OnceRecord, OnceState, OnceSummary, Request, RequestKey, Void,
 };
 
 use super::Execution;
-use crate::records::Records;
+use crate::{moving::OwnClock, records::Records};
 
 /// How many of a shard's records one block looks at, and so the most that it drops.
 const SWEPT_RECORDS: usize = 128;
@@ -117,18 +119,21 @@ impl Execution<'_> {
     /// Drops what is due among some of the shard's records. The block's height says which, so the sweep needs no state or index.
     pub(super) fn sweep_keys(&mut self, height: u64) {
         let (date_ms, steady_ms) = (self.now_ms, self.books.steady_clock().witnessed_ms());
-        let is_due = |it: &OnceRecord| {
+        let is_due = |it: &OnceRecord, clock: OwnClock| {
             it.state != OnceState::Undecided
                 && it.kept_until_ms <= date_ms
-                && it.steady_until_ms <= steady_ms
+                && it.steady_until_ms <= clock.at(steady_ms)
         };
-        let tables = self.books.cooperatives.iter().flat_map(|own| &own.added.once);
+        let tables = self.books.served().flat_map(|own| &own.added.once);
         let windows = tables.map(|it| it.records.len()).sum::<usize>().div_ceil(SWEPT_RECORDS);
         let Some(window) = height.checked_rem(windows as u64) else { return };
         let (mut skipped, mut left) = (window as usize * SWEPT_RECORDS, SWEPT_RECORDS);
-        for table in self.books.cooperatives.iter_mut().flat_map(|own| &mut own.added.once) {
+        let served = self.books.cooperatives.iter_mut().filter(|own| !own.is_shadow());
+        for (table, clock) in served.flat_map(|own| zip(&mut own.added.once, [own.added.clock; 2]))
+        {
             let seen = table.records.len().saturating_sub(skipped).min(left);
-            let due = table.records.iter_after(skipped).take(seen).filter(|it| is_due(&it.1));
+            let due =
+                table.records.iter_after(skipped).take(seen).filter(|it| is_due(&it.1, clock));
             let due = Vec::from_iter(due.map(|(key, it)| (*key, it.kept_until_ms)));
             (skipped, left) = (skipped.saturating_sub(table.records.len()), left - seen);
             for (key, until_ms) in due {
@@ -142,7 +147,8 @@ impl Execution<'_> {
     fn new_record(&self, holder: RequestKey, once: &Once, state: OnceState) -> OnceRecord {
         let &Once { tag, until_ms, .. } = once;
         let life_ms = until_ms.saturating_sub(self.now_ms.min(holder.id.time_ms()));
-        let steady_until_ms = self.books.steady_clock().now_ms() + life_ms.min(Once::MAX_AHEAD_MS);
+        let steady_until_ms =
+            self.books.own_now_ms(self.slot(holder.submitter)) + life_ms.min(Once::MAX_AHEAD_MS);
         let (holder, kept_until_ms) = (holder.id, until_ms);
         OnceRecord { holder, state, tag, until_ms, kept_until_ms, steady_until_ms }
     }

@@ -40,7 +40,7 @@ impl Books {
     /// that room is taken, or once home has begun to fall silent. An idle stream has no silence, so
     /// home must also have a fresh lease.
     ///
-    /// Every cooperative in it must be known here. Home may have admitted one, whose legs the pledge would lack.
+    /// Every cooperative in it must be known here. Home may have admitted one, whose legs the pledge would lack. And none may be about to move.
     pub fn wants_preview(
         &self,
         network: &Network,
@@ -51,6 +51,7 @@ impl Books {
         let mut legs = claim.signed.request.transfer().into_iter().flat_map(|it| it.legs());
         !self.streams[claim.home.index()].is_crowded(network.rules())
             && self.was_up(claim.home)
+            && !self.added.pauses.holds_back(&claim.signed.request)
             && legs.all(|leg| network.shard_of(leg.account.cooperative).is_some())
             && !claim.signed.request.has_expired(date_ms)
             && is_unseen(Seen::Previewed)

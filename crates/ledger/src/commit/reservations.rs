@@ -30,15 +30,14 @@ use tallyport_protocol::{
 };
 
 use super::Execution;
-use crate::decisions::Decided;
-use crate::records::Records;
+use crate::{cooperative::CooperativeState, decisions::Decided, records::Records};
 
 const TEXTS: Domain = Domain::new("tallyport reservation texts");
 
 /// One block looks at no more reservations whose time is up. Each cooperative's part is at least one.
 const EXPIRIES_PER_BLOCK: usize = 256;
 
-/// An expiry that finds no room in its stream releases the money. Its notices are put off for this long.
+/// An expiry that finds no room in its stream, or a move under way, releases the money. Its notices are put off for this long.
 const PUT_OFF_MS: u64 = 1_000;
 
 /// One cooperative's reservations that have not ended.
@@ -58,7 +57,7 @@ struct Reservation {
     texts: Digest,
     /// What it holds, apart from the debit that it is promised to.
     amount: Amount,
-    /// By the steady clock.
+    /// By its cooperative's steady clock.
     deadline_ms: u64,
     state: State,
 }
@@ -168,7 +167,8 @@ impl Execution<'_> {
         payee: Option<AccountId>,
         memo: &Memo,
     ) -> Result<(), Reason> {
-        let slot = self.network.slot(self.shard, of.submitter);
+        let slot =
+            self.network.slot(self.shard, of.submitter).filter(|&it| !self.books.is_shadow(it));
         let found =
             slot.and_then(|slot| self.books.cooperatives[slot].reservations.by_id.get(of.id));
         let is_meant = |it: &&Reservation| {
@@ -177,7 +177,8 @@ impl Execution<'_> {
                 && texts_of(memo) == it.texts
         };
         let reservation = found.filter(is_meant).ok_or(Reason::NoSuchReservation)?;
-        let is_in_time = self.books.steady_clock().witnessed_ms() < reservation.deadline_ms;
+        let is_in_time =
+            self.books.own_witnessed_ms(self.slot(of.submitter)) < reservation.deadline_ms;
         match reservation.state {
             State::Promised => Err(Reason::FundsHeld),
             State::Open if is_in_time && debit.amount > reservation.amount => {
@@ -228,7 +229,8 @@ impl Execution<'_> {
         };
         if let Purpose::Reserve { seconds } = purpose {
             let (member, payee) = (account.member, parties.payee.expect("it has one credit"));
-            let deadline_ms = self.books.steady_clock().now_ms() + 1_000 * u64::from(seconds);
+            let deadline_ms =
+                self.books.own_now_ms(self.slot(key.submitter)) + 1_000 * u64::from(seconds);
             let (texts, state) = (texts_of(memo), State::Open);
             let reservation = Reservation { member, payee, texts, amount, deadline_ms, state };
             self.reservations(key.submitter).insert(key.id, reservation);
@@ -245,18 +247,13 @@ impl Execution<'_> {
     pub(super) fn expire_reservations(&mut self) {
         let (residents, clock_ms) =
             (self.network.slots(self.shard), self.books.steady_clock().witnessed_ms());
-        let due = self
-            .books
-            .cooperatives
-            .iter()
-            .filter_map(|own| own.reservations.first_due(clock_ms))
-            .count();
+        let first_due = |own: &CooperativeState| {
+            own.reservations.first_due(own.added.clock.at(clock_ms)).filter(|_| !own.is_shadow())
+        };
+        let due = self.books.cooperatives.iter().filter_map(first_due).count();
         for (slot, &submitter) in residents.iter().enumerate().filter(|_| due > 0) {
             for _ in 0..EXPIRIES_PER_BLOCK.div_ceil(due) {
-                let Some(id) = self.books.cooperatives[slot].reservations.first_due(clock_ms)
-                else {
-                    break;
-                };
+                let Some(id) = first_due(&self.books.cooperatives[slot]) else { break };
                 self.expire(RequestKey { submitter, id });
             }
         }
@@ -271,8 +268,10 @@ impl Execution<'_> {
             self.accounts.edit(payer).held -= amount;
         }
         let abroad = self.network.shard_of(payee.cooperative).filter(|&it| it != self.shard);
-        if abroad.is_some_and(|shard| !self.has_room_for_credit(of.submitter, shard)) {
-            let deadline_ms = self.books.steady_clock().witnessed_ms() + PUT_OFF_MS;
+        if abroad.is_some_and(|shard| !self.has_room_for_credit(of.submitter, shard))
+            || [of.submitter, payee.cooperative].iter().any(|&it| self.books.added.pauses.holds(it))
+        {
+            let deadline_ms = self.books.own_witnessed_ms(self.slot(of.submitter)) + PUT_OFF_MS;
             let put_off = Reservation { deadline_ms, state: State::PutOff, ..reservation };
             return self.reservations(of.submitter).insert(of.id, put_off);
         }

@@ -9,6 +9,7 @@
 
 use std::{
     collections::VecDeque,
+    mem,
     sync::{Arc, OnceLock},
 };
 
@@ -74,6 +75,11 @@ impl ReturnWindow {
         })
     }
 
+    /// The day of the cooperatives that have never moved.
+    pub fn day(&self) -> u64 {
+        self.day
+    }
+
     /// Whoever adds or changes a [`Payee`] calls this.
     pub fn forget_digest(&mut self) {
         self.digest.take();
@@ -112,9 +118,15 @@ impl Books {
     pub(super) fn age_returns(&mut self, steady_ms: u64) {
         let days = steady_ms / DAY_MS - self.return_window.day;
         self.return_window.day += days;
-        for _ in (0..days).take(RETURN_WINDOW_DAYS + 1) {
+        if days > 0 {
             self.return_window.forget_digest();
-            for own in &mut self.cooperatives {
+        }
+        for own in self.cooperatives.iter_mut().filter(|own| !own.is_shadow()) {
+            let today = own.added.clock.at(steady_ms) / DAY_MS;
+            let own_days = |day: &mut u64| today.saturating_sub(mem::replace(day, today.max(*day)));
+            let days = own.added.clock.day.as_mut().map_or(days, own_days);
+            for _ in (0..days).take(RETURN_WINDOW_DAYS + 1) {
+                self.return_window.forget_digest();
                 let payee = Arc::make_mut(&mut own.returns);
                 payee.daily_counts.push_back(own.entries.count);
                 if payee.daily_counts.len() > RETURN_WINDOW_DAYS {
@@ -131,7 +143,7 @@ impl Books {
     fn first_outdated_return(&self) -> Option<(usize, u64)> {
         self.cooperatives.iter().enumerate().find_map(|(slot, own)| {
             let entry = own.returns.returned.first()?;
-            (entry <= own.returns.returnable_after).then_some((slot, entry))
+            (entry <= own.returns.returnable_after && !own.is_shadow()).then_some((slot, entry))
         })
     }
 

@@ -27,7 +27,7 @@ use tallyport_protocol::{
 };
 
 use super::Execution;
-use crate::{books::Books, stream::Stream};
+use crate::{books::Books, moving::Pauses, stream::Stream};
 
 /// What has been acknowledged counts for about this long. With twice as much, a saturated shard's queue outlasts
 /// the lease of its standing votes, and the full vote then triples its load.
@@ -50,19 +50,22 @@ pub(crate) enum Room {
     InTurn,
     /// It must wait for another cooperative's turn to end.
     Taken,
-    /// It must wait for acknowledgements, or for its own cooperative's transfers to be decided.
+    /// It must wait for acknowledgements, for its own cooperative's transfers to be decided, or for a move to end.
     None,
 }
 
 impl Room {
-    /// The room at `home` for a request in a block of this date, given home's streams and the transfers that wait there.
+    /// The room at `home` for a request in a block of this date, given home's streams, the transfers that wait there, and its pauses.
     pub fn find(
         network: &Network,
         home: ShardId,
-        (streams, waiting): (&[Stream], &Waiting),
+        (streams, waiting, pauses): (&[Stream], &Waiting, &Pauses),
         signed: &SignedRequest,
         time_ms: u64,
     ) -> Self {
+        if pauses.holds_back(&signed.request) && !signed.request.has_expired(time_ms) {
+            return Self::None;
+        }
         let (submitter, rules) = (signed.request.key.submitter, network.rules());
         let mut room = Self::Enough;
         for &(shard, weight) in &demands(network, home, signed, time_ms) {

@@ -1,9 +1,14 @@
 //! Moving a cooperative from one shard to another.
 
+mod pause;
+mod times;
+
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::CooperativeId;
 
-use crate::{Ledger, books::Books};
+pub use self::pause::MoveProgress;
+pub(crate) use self::{pause::Pauses, times::OwnClock};
+use crate::{Ledger, books::Books, cooperative::CooperativeState};
 
 /// What a slot is to its shard.
 #[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
@@ -16,9 +21,31 @@ pub(crate) enum Role {
 }
 
 impl Books {
+    /// Whether the destination has been sent all of this slot.
+    pub fn is_copied(&self, _: usize) -> bool {
+        false
+    }
+
+    /// Whether this copy was whole at the last comparison.
+    pub fn is_shadow_sound(&self, _: usize) -> bool {
+        false
+    }
+
+    /// The states of the cooperatives that the shard serves.
+    pub fn served(&self) -> impl Iterator<Item = &CooperativeState> + Clone {
+        self.cooperatives.iter().filter(|own| !own.is_shadow())
+    }
+
     /// Whether the shard does not serve this slot, whatever the directory says.
     pub fn is_shadow(&self, slot: usize) -> bool {
-        !matches!(self.cooperatives[slot].added.role, Role::Home)
+        self.cooperatives[slot].is_shadow()
+    }
+}
+
+impl CooperativeState {
+    /// See [`Books::is_shadow`].
+    pub fn is_shadow(&self) -> bool {
+        !matches!(self.added.role, Role::Home)
     }
 }
 

@@ -114,7 +114,7 @@ impl Mempool {
         self.queues.frames().any(is_alive)
             || self.inbox.has_batches(parent, is_idle)
             || self.previews.any(parent, time_ms, now)
-            || self.steps.has_work(parent)
+            || self.steps.has_work(parent, time_ms)
             || parent.has_reservations_to_time(time_ms)
     }
 
@@ -130,7 +130,7 @@ impl Mempool {
         let Self { queues, inbox, previews, .. } = self;
         let (network, view, time_ms) = (parent.next_network(), plan.view, plan.time_ms);
         let room = room.min(network.rules().block_weight);
-        plan.inputs.amendment = self.steps.next(parent).map(Box::new);
+        plan.inputs.amendment = self.steps.next(parent, time_ms).map(Box::new);
         if is_wary {
             inbox.purge(
                 &host.network,
@@ -191,8 +191,10 @@ impl Mempool {
     }
 }
 
+/// A frame may be for a cooperative's former home, or have overtaken its move. No block may have it then.
 fn is_fresh(parent: Branch<'_>, request: &Request, time_ms: u64) -> bool {
-    parent.admission_of(request, time_ms) == Some(Admission::Fresh)
+    parent.next_network().shard_of(request.key.submitter) == Some(parent.header().shard)
+        && parent.admission_of(request, time_ms) == Some(Admission::Fresh)
 }
 
 /// Checks the frames of each cooperative and way by themselves, and blames those that have a false one.

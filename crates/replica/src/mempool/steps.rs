@@ -2,12 +2,16 @@
 //!
 //! An amendment that any shard has executed comes first, and needs no submission here. Otherwise a
 //! leader takes what has been submitted: a fence, or an amendment that no fence bars. A rekey goes in a block that has neither.
+//!
+//! Only its source proposes a submitted move, and does so in every block of a try. The ledger says which of them executes it.
 
 use std::sync::Arc;
 
 use rand::CryptoRng;
 use tallyport_ledger::Branch;
-use tallyport_protocol::{Amendment, Fence, LiveNetwork, Motion, Rekey, Rekeys, Signed, Step};
+use tallyport_protocol::{
+    Amendment, Fence, LiveNetwork, Motion, Rekey, Rekeys, ShardId, Signed, Step,
+};
 
 use super::seating::Seating;
 
@@ -16,6 +20,8 @@ pub(crate) struct Steps {
     known: LiveNetwork,
     /// The latest of those submitted, by number and then by round. Their signatures are true and enough.
     amendment: Option<Arc<Signed<Amendment>>>,
+    /// Its source, if it is a move.
+    source: Option<ShardId>,
     fence: Option<Signed<Fence>>,
     /// The rekeys that `known` had, and how many the final state had, at the last look.
     seen: (Rekeys, u32),
@@ -33,6 +39,7 @@ impl Steps {
             seating: Seating::default(),
             known,
             amendment: None,
+            source: None,
             fence: None,
             seen: Default::default(),
             rekeys: Vec::new(),
@@ -77,41 +84,49 @@ impl Steps {
         }
         match step {
             Step::Fence(signed) => self.fence = Some(signed.clone()),
-            Step::Amendment { signed, .. } => self.amendment = Some(signed.clone()),
+            Step::Amendment { signed, .. } => {
+                self.source = self.known.source_of(&signed.motion);
+                self.amendment = Some(signed.clone());
+            }
             Step::Rekey(_) => {}
         }
         true
     }
 
-    /// The step for a child of `parent`.
-    pub fn next(&self, parent: Branch<'_>) -> Option<Step> {
+    /// The step for a child of `parent` that has this date.
+    pub fn next(&self, parent: Branch<'_>, date_ms: u64) -> Option<Step> {
         let rekey = || self.rekeys.iter().find(|it| it.check_turn(parent.next_network()).is_ok());
-        self.next_motion(parent).or_else(|| Some(Step::Rekey(rekey()?.clone().into())))
+        self.next_motion(parent, date_ms).or_else(|| Some(Step::Rekey(rekey()?.clone().into())))
     }
 
-    fn next_motion(&self, parent: Branch<'_>) -> Option<Step> {
+    fn next_motion(&self, parent: Branch<'_>, date_ms: u64) -> Option<Step> {
         let (network, fence) = (parent.next_network(), parent.fence());
         if let Ok(next) = self.known.at(network.epoch() + 1) {
             let signed =
                 next.amendment().filter(|it| it.motion.check_turn(network).is_ok())?.clone();
             let mut executed_by = None;
-            if signed.motion.is_barred_by(fence) {
+            let fence = fence.filter(|_| signed.motion.is_barred_by(fence));
+            if fence.is_some() || signed.motion.moved().next().is_some() {
                 let enactment = self.known.enactment(next.epoch())?;
-                executed_by = Some(fence?.yields_to(&enactment).then_some(enactment)?.into());
+                let is_heeded = fence.is_none_or(|it| it.yields_to(&enactment));
+                executed_by = Some(is_heeded.then_some(enactment)?.into());
             }
             return Some(Step::Amendment { signed, executed_by });
         }
         let is_news = |it: &&Signed<Fence>| {
             it.motion.check_turn(network).is_ok()
                 && fence.is_none_or(|fence| !fence.covers(&it.motion))
+                && !parent.defers(&it.motion)
         };
         if let Some(signed) = self.fence.as_ref().filter(is_news) {
             return Some(Step::Fence(signed.clone()));
         }
-        let signed = self.amendment.clone()?;
+        let signed = self.amendment.as_ref()?;
+        let is_wanted =
+            |source| source == parent.header().shard && parent.wants_move(&signed.motion, date_ms);
         (signed.motion.check_turn(network).is_ok() && !signed.motion.is_barred_by(fence))
-            .then_some(Step::Amendment { signed, executed_by: None })
-            .filter(|step| !self.must_wait(step))
+            .then(|| Step::Amendment { signed: signed.clone(), executed_by: None })
+            .filter(|step| !self.must_wait(step) && self.source.is_none_or(is_wanted))
     }
 
     /// Whether this shard would be the first to execute it, and it changes a seat [too soon](super::seating). It then gets no vote.
@@ -121,8 +136,10 @@ impl Steps {
             && !self.seating.allows(&self.known, &signed.motion)
     }
 
-    /// Whether a child of `parent` would have a step, or be the first block of an epoch.
-    pub fn has_work(&self, parent: Branch<'_>) -> bool {
-        parent.next_network().epoch() > parent.header().epoch() || self.next(parent).is_some()
+    /// Whether a child of `parent` would have a step, go on with a pause, or be the first block of an epoch.
+    pub fn has_work(&self, parent: Branch<'_>, date_ms: u64) -> bool {
+        parent.next_network().epoch() > parent.header().epoch()
+            || parent.is_pause_due()
+            || self.next(parent, date_ms).is_some()
     }
 }

@@ -364,6 +364,7 @@ impl Sightings {
             | Message::Heeded(_)
             | Message::Heartbeat
             | Message::Part(_)
+            | Message::Pausing(_)
             | Message::Release(_) => None,
         };
         batch.messages.iter().filter_map(transfer).collect()

@@ -33,6 +33,12 @@ impl Covers {
         }
     }
 
+    pub fn remove(&mut self, cooperative: CooperativeId) {
+        if let Ok(place) = self.place(cooperative) {
+            self.0.edit().remove(place);
+        }
+    }
+
     /// The cover of a cooperative that has one.
     pub fn edit(&mut self, cooperative: CooperativeId) -> &mut Cover {
         let place = self.place(cooperative).expect("a shard changes only its residents' accounts");

@@ -20,7 +20,7 @@ use tallyport_protocol::{
 };
 
 use super::{Covers, Standing};
-use crate::commit::Execution;
+use crate::{books::Books, commit::Execution};
 
 /// The number of a vote that only suspends another. No handshake has it, so its answer ends none.
 const SUSPENSION: u64 = 0;
@@ -48,6 +48,13 @@ impl Given {
     /// Whether a credit to this account may yet come from home.
     fn binds(&self, id: AccountId) -> bool {
         self.heeded.contains(id) || self.unheeded.as_ref().is_some_and(|it| it.contains(id))
+    }
+
+    pub fn forget(&mut self, cooperative: CooperativeId) {
+        self.heeded.remove(cooperative);
+        self.unheeded.iter_mut().for_each(|covers| covers.remove(cooperative));
+        self.outdated.remove(&cooperative);
+        self.suspended.remove(&cooperative);
     }
 
     pub fn summary(&self) -> impl BorshSerialize {
@@ -94,11 +101,11 @@ impl Standing {
     }
 }
 
-impl Execution<'_> {
+impl Books {
     /// Votes on each cooperative whose offer has changed, for each home that is due to be told.
-    pub(in crate::commit) fn give_standing_votes(&mut self) {
-        let Standing { offer, given, is_due, .. } = &mut self.books.standing;
-        for (home, stream) in self.books.streams.iter_mut().enumerate() {
+    pub fn give_standing_votes(&mut self) {
+        let Standing { offer, given, is_due, .. } = &mut self.standing;
+        for (home, stream) in self.streams.iter_mut().enumerate() {
             if !is_due[home] || given[home].unheeded.is_some() {
                 continue;
             }
@@ -117,7 +124,9 @@ impl Execution<'_> {
             }
         }
     }
+}
 
+impl Execution<'_> {
     /// Keeps this block's acknowledgement from renewing a vote whose withdrawal has to wait.
     pub(in crate::commit) fn suspend_outdated_votes(&mut self, home: ShardId) {
         let given = &self.books.standing.given[home.index()];

@@ -27,6 +27,8 @@ mod lease;
 mod relying;
 mod shared;
 
+use std::sync::Arc;
+
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_format_1 as format_1;
 use tallyport_protocol::{
@@ -86,6 +88,25 @@ impl Standing {
     /// Begins the offer of a cooperative that has no account yet.
     pub fn admit(&mut self, cooperative: CooperativeId) {
         self.offer.replace(Cover::new(cooperative, []).into());
+    }
+
+    /// What is on offer of a resident.
+    #[expect(dead_code, reason = "the handover will use it")]
+    pub fn offer_of(&self, cooperative: CooperativeId) -> Arc<Cover> {
+        self.offer.of(cooperative).expect("each resident has an offer").clone()
+    }
+
+    /// Goes on with the offer of a cooperative that has moved here.
+    #[expect(dead_code, reason = "the handover will use it")]
+    pub fn adopt(&mut self, cover: Arc<Cover>) {
+        self.offer.replace(cover);
+    }
+
+    /// Ends every vote on a cooperative that has moved. One that was left could cover a closed account once it came back.
+    pub fn forget(&mut self, cooperative: CooperativeId) {
+        self.offer.remove(cooperative);
+        self.given.edit().iter_mut().for_each(|given| given.forget(cooperative));
+        self.held.edit().iter_mut().for_each(|held| held.remove(cooperative));
     }
 
     /// Whether it is for a network of this many shards.

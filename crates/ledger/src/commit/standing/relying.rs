@@ -22,7 +22,10 @@ impl Books {
 impl Execution<'_> {
     /// Takes a vote in place of the last, and says so after every credit made under that one.
     pub(in crate::commit) fn heed(&mut self, giver: ShardId, vote: &StandingVote) {
-        self.books.standing.held.edit()[giver.index()].replace(vote.cover.clone());
+        // Its cooperative may have moved since.
+        if self.network.shard_of(vote.cover.cooperative()) == Some(giver) {
+            self.books.standing.held.edit()[giver.index()].replace(vote.cover.clone());
+        }
         self.send(giver, Message::Heeded(vote.number));
     }
 

@@ -24,6 +24,7 @@ impl Moves {
         let may_try = is_signed && !me.has_fence && !me.is_awaiting && state.tries < self.tries;
         let may_fence = !me.has_answered || self.has(Flaw::FencesAfterAnswering);
         let is_decided = me.undecided == [None; 2];
+        let declines = !is_source && me.pause.is_some() && !me.has_answered && me.has_fence;
         let steps = [
             (Action::BeginTry(at), is_source && may_try && me.pause.is_none()),
             (Action::Flush(at), me.pause.is_some() && !me.has_flushed && is_decided),
@@ -32,7 +33,10 @@ impl Moves {
                 !is_source && me.has_flushed && !me.has_answered && has_markers && may_answer,
             ),
             (Action::CallOff(at), is_source && me.pause.is_some() && self.has_timeouts),
-            (Action::LeavePause(at), me.has_answered && self.has(Flaw::AHomeTimesOut)),
+            (
+                Action::LeavePause(at),
+                declines || (me.has_answered && self.has(Flaw::AHomeTimesOut)),
+            ),
             (Action::ExecuteMove(at), may_execute),
             (Action::Fence(at), self.gives_up && is_signed && !me.has_fence && may_fence),
             (Action::Follow(at), law.is_some()),
