@@ -10,6 +10,7 @@ use crate::{
     faults::{Absence, Flood},
     history::Record,
     lines,
+    moves::Move,
     trace::{Action, Op, Operation, Trace},
 };
 
@@ -21,6 +22,7 @@ const CLOCK_ERROR: &str = "clock_error_us";
 const ENTRIES: &str = "entries.csv";
 const ONLY_FEED: &str = "only_feed";
 const FAULTS: &str = "faults.jsonl";
+const MOVES: &str = "moves.jsonl";
 const HAS_ROOM: &str = "has_room";
 const FLOOD: &str = "flood.json";
 
@@ -37,6 +39,8 @@ pub struct Evidence {
     pub absences: Vec<Absence>,
     /// `flood.json`, with a line for each flooder. Without that file, nobody flooded.
     pub floods: Vec<Flood>,
+    /// `moves.jsonl`. Without that file, no cooperative moved.
+    pub moves: Vec<Move>,
     /// `has_room`: whether the machines, the clients' too, had room for the load. Without that file, nobody knows.
     pub has_room: bool,
     /// `clock_error_us`: the most that two clients' clocks differed. Without that file, they had one.
@@ -66,6 +70,7 @@ impl Evidence {
         let opening = optional(OPENING).map(|path| Opening::read(&path)).transpose()?;
         let absences = optional(FAULTS).map(|path| lines::read_json(&path)).transpose()?;
         let floods = optional(FLOOD).map(|path| lines::read_json(&path)).transpose()?;
+        let moves = optional(MOVES).map(|path| lines::read_json(&path)).transpose()?;
         let clock_error = optional(CLOCK_ERROR).map(|path| lines::read_json(&path)).transpose()?;
         let only_feed = optional(ONLY_FEED).map(|path| lines::read_json(&path)).transpose()?;
         let has_room = optional(HAS_ROOM).map(|path| lines::read_json(&path)).transpose()?;
@@ -75,6 +80,7 @@ impl Evidence {
             history: history?,
             absences: absences.unwrap_or_default(),
             floods: floods.unwrap_or_default(),
+            moves: moves.unwrap_or_default(),
             has_room: has_room.and_then(|mut lines| lines.pop()).unwrap_or(false),
             clock_error_us: clock_error.and_then(|mut lines| lines.pop()).unwrap_or(0),
             balances: balances?,
@@ -102,7 +108,7 @@ impl Evidence {
 
     /// Writes a run's folder, in place of any earlier run's files.
     pub fn write(&self, folder: &Path) -> Result<()> {
-        for path in [OPENING, FLOOD, HAS_ROOM, CLOCK_ERROR, ENTRIES, ONLY_FEED]
+        for path in [OPENING, FLOOD, MOVES, HAS_ROOM, CLOCK_ERROR, ENTRIES, ONLY_FEED]
             .map(|name| folder.join(name))
         {
             if let Err(error) = fs::remove_file(&path)
@@ -116,6 +122,9 @@ impl Evidence {
         }
         if !self.floods.is_empty() {
             lines::write(&folder.join(FLOOD), |file| lines::write_json(file, &self.floods))?;
+        }
+        if !self.moves.is_empty() {
+            lines::write(&folder.join(MOVES), |file| lines::write_json(file, &self.moves))?;
         }
         if self.has_room {
             lines::write(&folder.join(HAS_ROOM), |file| lines::write_json(file, &[true]))?;

@@ -1,6 +1,6 @@
 //! The lab: plays traffic through a real network while its replicas fail, and judges the result.
 //!
-//! A [`workload`] makes a [`trace`]. Playing it leaves a [`history`], a log of [`faults`] and the
+//! A [`workload`] makes a [`trace`]. Playing it leaves a [`history`], a log of [`faults`], any [`moves`] and the
 //! final [`balances`], and perhaps the [`entries`] of feeds. Together they are the [`evidence`],
 //! which [`check`] judges. [`service`] says with what [`latency`] clients were served, and
 //! [`episodes`] how that changed under stress.
@@ -20,6 +20,7 @@ pub mod history;
 pub mod latency;
 pub mod liars;
 mod lines;
+pub mod moves;
 pub mod puppet;
 pub mod run;
 pub mod service;

@@ -4,6 +4,8 @@
 //! Home votes on its own legs in the block that aborts. Another shard's vote is dated only by the
 //! [`Chronology`]. So is the end of its holds after an abort, which is allowed the same 10 s as the
 //! outcome itself. A transfer that never started holds what one that expired may: a co-payer's pledge.
+//!
+//! Only a commit shows where a cooperative that moves was. Any other transfer that names one may have crossed shards.
 
 use std::ops::RangeInclusive;
 
@@ -14,6 +16,7 @@ use super::{
     chronology::Chronology,
     deadline::Quorums,
     fates::{Case, Fate},
+    homes::Stay,
     statement::{Entries, Hold, Statement},
 };
 use crate::{
@@ -65,8 +68,9 @@ pub fn check(
         .par_chunk_by(|a, b| a.account == b.account)
         .fold(Findings::default, |mut findings, touches| {
             let account = touches[0].account;
-            if let Some(shard) = case.size.shard_of(account.cooperative) {
-                Review { case, chronology, quorums, account, shard }.run(touches, &mut findings);
+            if let stays @ &[Stay { shard, .. }, ..] = case.homes.stays(account.cooperative) {
+                Review { case, chronology, quorums, account, stays, shard }
+                    .run(touches, &mut findings);
             }
             findings
         })
@@ -104,6 +108,8 @@ struct Review<'a> {
     chronology: &'a Chronology,
     quorums: &'a Quorums,
     account: Account,
+    stays: &'a [Stay],
+    /// Its first shard.
     shard: u16,
 }
 
@@ -144,8 +150,8 @@ impl Review<'_> {
         let Fate { transfer, decision, .. } = fate;
         let is_debit = (touch.leg as usize) < transfer.debits.len();
         let amount = amount(touch, fate);
-        let is_held = is_debit && transfer.legs().any(|(account, _)| self.is_elsewhere(account));
-        let earliest = self.chronology.earliest(self.shard, fate.sent_us);
+        let is_held = is_debit && self.may_cross(fate);
+        let earliest = self.chronology.earliest(self.stays, fate.sent_us);
         if is_held && let Some(last) = self.hold_end(fate) {
             entries.holds.push(Hold { op: touch.op, amount, blocks: earliest..=last });
         }
@@ -153,7 +159,7 @@ impl Review<'_> {
             None if is_debit => entries.unknown_debits.push((earliest, amount)),
             None => entries.unknown_credits.push((earliest, amount)),
             Some(commit) if commit.outcome == Outcome::Committed => {
-                let entry = (commit.height(self.shard).unwrap_or(earliest), amount);
+                let entry = (self.position(commit).unwrap_or(earliest), amount);
                 match (is_debit, is_held) {
                     (false, _) => entries.credits.push(entry),
                     (true, false) => entries.direct_debits.push(entry),
@@ -164,6 +170,27 @@ impl Review<'_> {
         }
     }
 
+    /// Where an answer that the account's shard must have certified is in the account's life.
+    fn position(&self, record: &Record) -> Option<u64> {
+        Some(self.case.homes.place(self.account.cooperative, record)?.1)
+    }
+
+    fn may_cross(&self, fate: &Fate) -> bool {
+        match fate.decision.filter(|it| it.outcome == Outcome::Committed) {
+            _ if self.case.homes.is_fixed(fate.transfer) => {
+                fate.transfer.legs().any(|(account, _)| self.is_elsewhere(account))
+            }
+            Some(commit) => commit.heights.len() > 1,
+            None => fate.transfer.legs().any(|(it, _)| it.cooperative != self.account.cooperative),
+        }
+    }
+
+    /// The position of a decision on a transfer that names a cooperative which moves, if it must have one.
+    fn decided_at(&self, fate: &Fate, decision: &Record) -> Option<u64> {
+        let is_own = fate.transfer.submitter() == Some(self.account.cooperative);
+        self.position(decision).filter(|_| is_own || decision.outcome == Outcome::Committed)
+    }
+
     fn is_elsewhere(&self, account: Account) -> bool {
         self.case.size.shard_of(account.cooperative).is_some_and(|shard| shard != self.shard)
     }
@@ -171,6 +198,12 @@ impl Review<'_> {
     /// The last block that can have ended a cross-shard transfer's holds here, if it can have any.
     fn hold_end(&self, fate: &Fate) -> Option<u64> {
         let Some(decision) = fate.decision else { return Some(u64::MAX) };
+        if !self.case.homes.is_fixed(fate.transfer) {
+            let shards = self.case.homes.shards(fate.transfer);
+            let ended_us = self.quorums.deadline_us(&shards, decision.done_us);
+            let latest = || Some(self.chronology.latest(self.stays, ended_us));
+            return self.decided_at(fate, decision).or_else(latest);
+        }
         let blamed = decline(fate).and_then(|(abort, _)| fate.transfer.leg(abort.leg?.into()));
         let blamed = blamed.map(|(account, _)| account);
         let refused = blamed.is_some_and(|account| !self.is_elsewhere(account));
@@ -186,18 +219,22 @@ impl Review<'_> {
         decision.height(self.shard).or_else(|| {
             let shards = [self.shard, fate.transfer.home(self.case.size)?];
             let ended_us = self.quorums.deadline_us(&shards, decision.done_us);
-            Some(self.chronology.latest(self.shard, ended_us))
+            Some(self.chronology.latest(self.stays, ended_us))
         })
     }
 
     /// The blocks in which this shard can have voted no.
     fn vote_window(&self, fate: &Fate, abort: &Record) -> RangeInclusive<u64> {
         let at_home = fate.transfer.home(self.case.size) == Some(self.shard);
-        match abort.height(self.shard).filter(|_| at_home) {
+        let exact = match self.case.homes.is_fixed(fate.transfer) {
+            true => abort.height(self.shard).filter(|_| at_home),
+            false => self.decided_at(fate, abort),
+        };
+        match exact {
             Some(height) => height..=height,
             None => {
-                self.chronology.earliest(self.shard, fate.sent_us)
-                    ..=self.chronology.latest(self.shard, abort.done_us)
+                self.chronology.earliest(self.stays, fate.sent_us)
+                    ..=self.chronology.latest(self.stays, abort.done_us)
             }
         }
     }
@@ -216,7 +253,7 @@ impl Review<'_> {
     }
 
     fn read_flaw(&self, read: &Record, statement: &Statement, exists: bool) -> Option<String> {
-        let (height, balance, held) = (read.height(self.shard)?, read.balance?, read.held?);
+        let (height, balance, held) = (self.position(read)?, read.balance?, read.held?);
         let expected = statement.balance(height);
         let flaw = if exists && read.reason == Some(Reason::UnknownAccount) {
             "as unknown, but it exists".to_owned()

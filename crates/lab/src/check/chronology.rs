@@ -6,7 +6,7 @@
 
 use rayon::prelude::*;
 
-use super::fates::Case;
+use super::{fates::Case, homes::Stay};
 
 /// The highest height seen, as time goes by.
 #[derive(Default)]
@@ -52,10 +52,11 @@ pub struct Chronology {
 
 impl Chronology {
     pub fn new(case: &Case, clock_error_us: u64) -> Self {
+        let count = case.size.shards.max(case.homes.shard_count());
         let by_shard = |dated: &mut dyn Iterator<Item = (u64, &Vec<(u16, u64)>)>| {
-            let mut shards = vec![Vec::new(); case.size.shards.into()];
+            let mut shards = vec![Vec::new(); count.into()];
             for (time_us, heights) in dated {
-                for &(shard, height) in heights.iter().filter(|h| h.0 < case.size.shards) {
+                for &(shard, height) in heights.iter().filter(|h| h.0 < count) {
                     shards[usize::from(shard)].push((time_us, height));
                 }
             }
@@ -70,15 +71,22 @@ impl Chronology {
         }
     }
 
-    /// The first block of a shard that can know of a transfer sent at `sent_us`.
-    pub fn earliest(&self, shard: u16, sent_us: u64) -> u64 {
+    /// The first position of a cooperative with these stays that can know of a transfer sent at `sent_us`.
+    pub fn earliest(&self, stays: &[Stay], sent_us: u64) -> u64 {
         let sent_us = sent_us.saturating_sub(self.clock_error_us);
-        self.seen[usize::from(shard)].before(sent_us).saturating_add(1)
+        first_within(stays, |shard| self.seen[shard].before(sent_us).saturating_add(1))
     }
 
-    /// The last block of a shard that can have been final at `time_us`.
-    pub fn latest(&self, shard: u16, time_us: u64) -> u64 {
+    /// Its last position that can have been final at `time_us`.
+    pub fn latest(&self, stays: &[Stay], time_us: u64) -> u64 {
         let time_us = time_us.saturating_add(self.clock_error_us);
-        self.ahead[usize::from(shard)].after(time_us).saturating_sub(1)
+        first_within(stays, |shard| self.ahead[shard].after(time_us).saturating_sub(1))
     }
+}
+
+/// The position in the first stay that its shard's height is not beyond.
+fn first_within(stays: &[Stay], height_of: impl Fn(usize) -> u64) -> u64 {
+    let heights = stays.iter().map(|stay| (stay, height_of(stay.shard.into())));
+    let mut within = heights.filter(|(stay, height)| *height <= stay.last_height);
+    within.next().map_or(u64::MAX, |(stay, height)| height.saturating_add(stay.offset))
 }

@@ -65,7 +65,7 @@ pub fn check(case: &Case, quorums: &Quorums, has_room: bool, verdict: &mut Verdi
         } else if (unknown || (record.is_decision() || record.is_void()) && waited_us > PROMISE_US)
             && let Some((_, transfer)) = case.trace.transfer(record.op)
         {
-            let from = |from_us| quorums.deadline_us(&transfer.shards(case.size), from_us);
+            let from = |from_us| quorums.deadline_us(&case.homes.shards(transfer), from_us);
             let deadline_us = match &record.away_us {
                 Some(away_us) if away_us.start < from(start_us) => from(away_us.end),
                 _ => from(start_us),

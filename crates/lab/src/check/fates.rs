@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Kind, Verdict};
+use super::{Kind, Verdict, homes::Homes};
 use crate::{
     balances::{Opening, Status},
     evidence::Evidence,
@@ -32,6 +32,7 @@ pub struct Case<'a> {
     pub trace: &'a Trace,
     pub size: &'a Size,
     pub opening: &'a Opening,
+    pub homes: Homes,
     floods: &'a [Flood],
     records: Vec<Option<&'a Record>>,
     /// Kept under the first operation of each transfer.
@@ -46,7 +47,8 @@ impl<'a> Case<'a> {
         let count = trace.operations().len();
         let (records, fates) = (vec![None; count], vec![None; count]);
         let (floods, voids) = (&evidence.floods, BTreeMap::new());
-        let mut case = Self { trace, size: trace.size(), opening, floods, records, fates, voids };
+        let (size, homes) = (trace.size(), Homes::new(trace.size(), &evidence.moves));
+        let mut case = Self { trace, size, opening, homes, floods, records, fates, voids };
         for record in &evidence.history {
             let mut bad =
                 |why| verdict.add(Kind::BadHistory, format_args!("op {} {why}", record.op));
@@ -121,6 +123,11 @@ impl<'a> Case<'a> {
         }
     }
 
+    /// The shard that made a decision, if that has its height.
+    fn home(&self, transfer: &Transfer, decision: &Record) -> Option<u16> {
+        Some(self.homes.place(transfer.submitter()?, decision)?.0)
+    }
+
     /// Checks all that can be said of one line by itself.
     fn check_line(&self, op: Op) -> Result<(), Flaw> {
         let operation = &self.trace.operations()[op as usize];
@@ -155,8 +162,8 @@ impl<'a> Case<'a> {
             Outcome::Read => {
                 let whole = record.balance.is_some() && record.held.is_some();
                 require(whole, Kind::BadHistory, "has no `balance` or no `held`")?;
-                let shard = self.size.shard_of(account.cooperative);
-                let certified = shard.is_some_and(|shard| has_heights(record, &[shard]));
+                let place = self.homes.place(account.cooperative, record);
+                let certified = place.is_some_and(|(shard, _)| has_heights(record, &[shard]));
                 require(certified, Kind::Uncertified, "lacks the height of its account's shard")
             }
         }
@@ -175,14 +182,18 @@ impl<'a> Case<'a> {
                 };
                 require(excused, Kind::FalseDecline, "was refused for a reason that is not true")
             }
-            Outcome::Aborted => {
-                let height = transfer.home(self.size).and_then(|home| record.height(home));
-                require(height.is_some(), Kind::Uncertified, "aborted without its home's height")
-            }
+            Outcome::Aborted => require(
+                self.home(transfer, record).is_some(),
+                Kind::Uncertified,
+                "aborted without its home's height",
+            ),
             Outcome::Committed => {
                 let valid = self.may_commit(transfer);
                 require(valid, Kind::InvalidCommit, "is malformed, or an account is not open")?;
-                let certified = has_heights(record, &transfer.shards(self.size));
+                let certified = self
+                    .homes
+                    .shards_by(transfer, record)
+                    .is_some_and(|it| has_heights(record, &it));
                 require(certified, Kind::Uncertified, "lacks exactly one height per shard involved")
             }
         }
@@ -197,12 +208,13 @@ impl<'a> Case<'a> {
         }
         // With its line lost it may have been sent, and is as good as unknown.
         let sent_us = record.map_or(self.trace.operations()[op as usize].at_us, |r| r.sent_us);
+        let home = record.and_then(|it| self.home(transfer, it));
         let fate =
             self.fates[first as usize].get_or_insert(Fate { transfer, sent_us, decision: None });
         fate.sent_us = fate.sent_us.min(sent_us);
         let Some(record) = record.filter(|record| record.is_decision()) else { return };
         match fate.decision {
-            Some(known) if !agree(known, record, transfer.home(self.size)) => {
+            Some(known) if !agree(known, record, home) => {
                 let detail = format!("ops {} and {op} are one transfer, but differ", known.op);
                 verdict.add(Kind::TwoOutcomes, detail);
             }

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 
 use rayon::slice::ParallelSliceMut;
 
-use super::{Kind, Verdict, fates::Case};
+use super::{Kind, Verdict, fates::Case, homes::STAY};
 use crate::{
     balances::{Balance, Opening},
     entries::Entry,
@@ -39,9 +39,14 @@ fn check_order(case: &Case<'_>, entries: &[Entry], verdict: &mut Verdict) {
     let is_fresh = matches!(case.opening, Opening::Generated(_));
     let mut latest = HashMap::new();
     for &Entry { number, account: Account { cooperative, .. }, height, .. } in entries {
-        let before = latest.insert(cooperative, (number, height)).or(is_fresh.then_some((0, 0)));
-        if let Some((last, last_height)) = before
-            && (number.checked_sub(last) != Some(1) || height < last_height)
+        let before = latest.get(&cooperative).copied().or(is_fresh.then_some((0, 0)));
+        // An entry does not name its shard, so it gets the first position that it can have.
+        let stays = case.homes.stays(cooperative).iter().filter(|it| height <= it.last_height);
+        let mut positions = stays.map(|it| height.saturating_add(it.offset));
+        let position = positions.find(|&it| before.is_none_or(|(_, last)| last <= it));
+        latest.insert(cooperative, (number, position.unwrap_or(height)));
+        if let Some((last, _)) = before
+            && (number.checked_sub(last) != Some(1) || position.is_none())
         {
             let detail = format!("cooperative {cooperative} got entry {number} after {last}");
             verdict.add(Kind::WrongFeed, detail);
@@ -90,7 +95,7 @@ fn check_legs(
     for (_, fate) in case.fates() {
         match fate.decision {
             Some(record) if record.outcome == Outcome::Committed => {
-                let height = |leg: Leg| record.height(case.size.shard_of(leg.0.cooperative)?);
+                let height = |leg: Leg| Some(case.homes.place(leg.0.cooperative, record)?.1 % STAY);
                 owed.extend(legs(fate.transfer).filter_map(|leg| Some((leg, height(leg)?))));
             }
             Some(_) => {}

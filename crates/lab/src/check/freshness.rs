@@ -1,17 +1,40 @@
-//! A read is no older than any commit or read that its cooperative had seen on that shard.
+//! A read is no older than any commit or read that its cooperative had seen on that shard. Nor is it from a shard which,
+//! by such an answer, the account's cooperative had left.
 //!
 //! What a flood's own transfers came to does not count as seen, since the client never heard of them.
 
 use std::collections::HashMap;
 
 use super::{Kind, Verdict, chronology::Seen, fates::Case};
-use crate::history::{Outcome, Record};
+use crate::{
+    history::{Outcome, Record},
+    trace::Action,
+};
+
+/// What an answer dates.
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+enum Subject {
+    /// By its height.
+    Shard(u16),
+    /// One that moves, by its position.
+    Cooperative(u32),
+}
 
 pub fn check(case: &Case, verdict: &mut Verdict) {
-    // Each of a record's heights, under the cooperative that saw it and its shard.
+    // Each of a record's heights and positions, under the cooperative that saw it and its subject.
     let sightings = |record: &Record| {
-        let cooperative = case.trace.cooperative(record.op);
-        Vec::from_iter(record.heights.iter().map(|&(shard, height)| ((cooperative, shard), height)))
+        let reader = case.trace.cooperative(record.op);
+        let read = match case.trace.operations()[record.op as usize].action {
+            Action::Read { account, .. } => Some(account),
+            _ => None,
+        };
+        let legs = case.trace.transfer(record.op).into_iter().flat_map(|it| it.1.legs());
+        let named = legs.map(|leg| leg.0).chain(read).map(|it| it.cooperative);
+        let positions = named
+            .filter(|&it| case.homes.stays(it).len() > 1)
+            .filter_map(|it| Some((Subject::Cooperative(it), case.homes.place(it, record)?.1)));
+        let heights = record.heights.iter().map(|&(shard, height)| (Subject::Shard(shard), height));
+        Vec::from_iter(heights.chain(positions).map(|(subject, at)| ((reader, subject), at)))
     };
     let readers = case.reads().flat_map(|(record, _)| sightings(record));
     let mut seen: HashMap<_, _> = readers.map(|(reader, _)| (reader, Vec::new())).collect();

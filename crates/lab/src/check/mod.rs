@@ -13,6 +13,8 @@
 //! | A feed has every committed leg of its cooperative, once, and no other | `feeds` |
 //! | With quorums, a certified outcome comes within 10 s | `deadline` |
 //! | With quorums and room, nothing is refused, withdrawn, or aborted as unavailable | `refusals` |
+//!
+//! Each of those follows a cooperative from shard to shard, by `homes`.
 
 mod accounts;
 mod chronology;
@@ -20,6 +22,7 @@ mod deadline;
 mod fates;
 mod feeds;
 mod freshness;
+mod homes;
 mod refusals;
 mod statement;
 mod totals;

@@ -29,7 +29,7 @@ pub fn check(case: &Case, quorums: &Quorums, has_room: bool, verdict: &mut Verdi
             }
             _ => continue,
         };
-        if !quorums.held(&transfer.shards(case.size), from_us..=record.done_us) {
+        if !quorums.held(&case.homes.shards(transfer), from_us..=record.done_us) {
             continue;
         }
         match record.is_decision() {

@@ -50,6 +50,7 @@ pub fn judge(plan: &Plan, trace: Trace, strikes: usize, observed: Observed) -> R
     let history = Vec::from_iter(histories.into_iter().flatten());
     let (entries, feeds) = observed.feeds.unzip();
     let mut evidence = Evidence {
+        moves: Vec::new(),
         trace,
         opening,
         history,

@@ -8,9 +8,9 @@ const BELIEVED_MS: u64 = 2 * 86_400_000;
 /// The most that a block of a later date is booked beyond its parent.
 const CATCH_UP_MS: u64 = 601_000;
 
-/// What is wrong with a block's booked date, if anything.
-pub fn check(parent: &Header, block: &Header) -> Result<(), String> {
-    let (before_ms, booked_ms) = (parent.booked_ms(), block.booked_ms());
+/// What is wrong with a block's booked date, if anything. A cooperative that arrives in it has `brought` one along.
+pub fn check(parent: &Header, block: &Header, brought_ms: u64) -> Result<(), String> {
+    let (before_ms, booked_ms) = (parent.booked_ms().max(brought_ms), block.booked_ms());
     let allowed = match block.time_ms.checked_sub(before_ms) {
         _ if parent.height == 0 || !block.has_format_3() => return Ok(()),
         None => before_ms..before_ms.next_multiple_of(1_000) + 1,

@@ -26,6 +26,7 @@ use super::{
     epochs::Epochs,
     findings::{Findings, RarePath},
     hosts::Host,
+    moves::Moves,
     scenario::Scenario,
     time::Time,
 };
@@ -36,6 +37,7 @@ const LONGEST_STEP_MS: u64 = 10_000;
 pub struct Chains {
     network: Arc<Network>,
     pub epochs: Epochs,
+    pub moves: Moves,
     findings: Findings,
     time: Time,
     /// The host that has the true date.
@@ -65,8 +67,8 @@ struct Chain {
     decided: BTreeSet<RequestKey>,
     /// When each of its blocks that started a request became final.
     starts: Vec<Duration>,
-    /// The sum of the forward steps between the dates of its blocks, as far as they count, by height.
-    ages_ms: Vec<u64>,
+    /// The digests of the requests that it has decided as their home.
+    requests: BTreeSet<Digest>,
 }
 
 impl Chains {
@@ -81,6 +83,7 @@ impl Chains {
                 .map(|it| scenario.key(it).public())
                 .collect(),
             epochs: Epochs::new(network.clone()),
+            moves: Moves::default(),
             network,
             findings,
             time: time.clone(),
@@ -104,7 +107,7 @@ impl Chains {
             let ledger = Ledger::genesis(network.clone(), shard, None).expect("it is generated");
             self.positions.push(ledger.position().expect("genesis holds"));
             let (finals, (decided, starts)) = (vec![ledger.header().digest()], Default::default());
-            self.shards.push(Chain { ledger, finals, decided, starts, ages_ms: vec![0] });
+            self.shards.push(Chain { ledger, finals, decided, starts, requests: BTreeSet::new() });
         }
     }
 
@@ -203,7 +206,7 @@ impl Chains {
 
     fn apply(&mut self, shard: ShardId, Block { header, inputs }: &Block) -> Result<(), String> {
         self.note_messages(shard, inputs);
-        let Chain { ledger, finals, starts, ages_ms, .. } = &mut self.shards[shard.index()];
+        let Chain { ledger, finals, starts, .. } = &mut self.shards[shard.index()];
         let &Header { height, view, time_ms, .. } = header;
         tracing::debug!(%shard, height, view, time_ms, frames = inputs.frames.len(), "final");
         if time_ms > self.time.date_ms(self.auditor) + MAX_LIFETIME_MS {
@@ -214,16 +217,21 @@ impl Chains {
         }
         let step_ms = if height > 1 { time_ms.saturating_sub(ledger.header().time_ms) } else { 0 };
         let step_ms = if header.has_format_3() { step_ms.min(LONGEST_STEP_MS) } else { step_ms };
-        ages_ms.push(ages_ms[ages_ms.len() - 1] + step_ms);
         let draft = ledger.settled().execute(view, time_ms, Verified::vouched_by_quorum(inputs));
         if draft.header() != header {
             return Err(format!("shard {shard}'s final block {height} has wrong roots"));
         }
-        super::bookings::check(ledger.header(), header)?;
+        let (parent, fence) = (ledger.header().clone(), ledger.settled().fence().cloned());
         let keys = inputs.frames.iter().flat_map(|it| it.requests()).map(|it| it.request.key);
         let mut fresh = BTreeSet::from_iter(keys.filter(|&key| ledger.settled().is_unused(key)));
         let network = ledger.settled().next_network().clone();
         let decisions = ledger.finalize(draft).list;
+        let stage = self.moves.stage(&self.epochs.latest);
+        let brought_ms = self.moves.follow(ledger, step_ms, &self.findings)?;
+        super::bookings::check(&parent, header, brought_ms)?;
+        if ledger.settled().fence().is_some_and(|it| Some(it) != fence.as_ref()) {
+            stage.iter().for_each(|it| self.findings.reached(it.fence()));
+        }
         let next = ledger.settled().next_network();
         let has_new_seat = shard
             .replicas()
@@ -246,6 +254,7 @@ impl Chains {
         }
         if has_new_seat {
             self.findings.reached(RarePath::SeatChanged);
+            stage.iter().for_each(|it| self.findings.reached(it.seat()));
             if shard
                 .replicas()
                 .all(|it| ledger.settled().next_network().replica(it) != self.network.replica(it))
@@ -277,15 +286,18 @@ impl Chains {
         self.positions[shard.index()] = ledger.position().map_err(unsound)?;
         self.begin_new_shards();
         audit::reconcile(&self.epochs.latest, &self.positions).map_err(unsound)?;
-        decisions.into_iter().try_for_each(|d| self.record(shard, d, fresh.contains(&d.key)))
+        decisions
+            .into_iter()
+            .try_for_each(|d| self.record(shard, &network, d, fresh.contains(&d.key)))
     }
 
-    /// How much time had passed at a final block, by its shard's dates.
-    pub fn age_ms(&self, shard: ShardId, height: u64) -> u64 {
-        self.shards[shard.index()].ages_ms[height as usize]
-    }
-
-    fn record(&mut self, shard: ShardId, decision: Decision, at_once: bool) -> Result<(), String> {
+    fn record(
+        &mut self,
+        shard: ShardId,
+        network: &Network,
+        decision: Decision,
+        at_once: bool,
+    ) -> Result<(), String> {
         let id = decision.key.id;
         if !self.shards[shard.index()].decided.insert(decision.key) {
             return Err(format!("shard {shard} decided {id} twice"));
@@ -293,7 +305,11 @@ impl Chains {
         if self.decisions.entry(decision.key).or_insert((decision, self.time.now())).0 != decision {
             return Err(format!("{id} has another outcome on shard {shard}"));
         }
+        if network.shard_of(decision.key.submitter) == Some(shard) {
+            self.shards[shard.index()].requests.insert(decision.request);
+        }
         self.epochs.judge(&decision)?;
+        self.epochs.check_placement(&decision, network)?;
         let Outcome::Aborted { reason, leg } = decision.outcome else { return Ok(()) };
         self.findings.reached(match reason {
             Reason::ShardUnavailable if !at_once => RarePath::TimeoutAbort,
@@ -354,9 +370,11 @@ impl Chains {
             .unwrap_or_default()
     }
 
-    /// The longest part of this time in which a shard took no such request.
-    pub fn longest_idle(&self, shard: ShardId, during: Range<Duration>) -> Duration {
-        let starts = self.shards[shard.index()].starts.iter().filter(|at| during.contains(at));
+    /// The longest part of this time in which none of these shards took such a request.
+    pub fn longest_idle(&self, shards: &[ShardId], during: Range<Duration>) -> Duration {
+        let starts =
+            shards.iter().filter_map(|it| self.shards.get(it.index())).flat_map(|it| &it.starts);
+        let starts = BTreeSet::from_iter(starts.filter(|at| during.contains(at)));
         let edges = Vec::from_iter([&during.start].into_iter().chain(starts).chain([&during.end]));
         edges.windows(2).map(|pair| pair[1].saturating_sub(*pair[0])).max().unwrap_or_default()
     }
@@ -378,13 +396,15 @@ impl Chains {
     /// Whether no shard has an undecided transfer or a reservation, and so no hold, and every stream is empty.
     pub fn is_quiet(&self) -> bool {
         self.positions.iter().all(|position| position.undecided == 0)
+            && self.moves.is_over()
             && self.shards.iter().all(|it| it.ledger.settled().next_expiry_ms().is_none())
             && self.streams().all(|(ledger, receiver)| ledger.unacknowledged(receiver).is_empty())
     }
 
     /// Whether a standing vote from the payee's shard to the payer's, or its answer, is under way.
     pub fn is_in_handshake(&self, payee: CooperativeId, payer: CooperativeId) -> bool {
-        let [giver, home] = [payee, payer].map(|it| self.network.shard_of(it).expect("it exists"));
+        let [giver, home] =
+            [payee, payer].map(|it| self.epochs.latest.shard_of(it).expect("it exists"));
         let sent = |from: ShardId, to| self.shards[from.index()].ledger.unacknowledged_messages(to);
         sent(giver, home).any(|message| matches!(message, Message::Standing(_)))
             || sent(home, giver).any(|message| matches!(message, Message::Heeded(_)))
@@ -409,6 +429,10 @@ impl Chains {
 
     pub fn decided(&self, shard: ShardId) -> &BTreeSet<RequestKey> {
         &self.shards[shard.index()].decided
+    }
+
+    pub fn requests(&self, home: ShardId) -> &BTreeSet<Digest> {
+        &self.shards[home.index()].requests
     }
 
     /// How many of a shard's segments have ended.

@@ -158,15 +158,15 @@ impl<'a> Cooperative<'a> {
     }
 
     pub async fn read(&self, op: Op, account: Account) -> Record {
-        let World { scenario, quorums, time, watch, findings, .. } = self.world;
+        let World { quorums, time, watch, findings, .. } = self.world;
         let Some(client) = self.present_client() else { return self.unsent(op) };
         let (sent, id) = (time.now(), account_id(account));
         let answer = client.balance(id).await;
         if let Ok(balance) = &answer {
             watch.lock().chains.confirm(&balance.proof.certified.header);
         }
-        let shard = scenario.network.shard_of(id.cooperative);
-        if time.now() > quorums.deadline(self.host, shard.as_slice(), Age::New, sent) {
+        let shards = self.world.homes(id.cooperative);
+        if time.now() > quorums.deadline(self.host, &shards, Age::New, sent) {
             findings.violation(format_args!("a read of {id}, sent at {sent:.3?}, was late"));
         }
         with_balance(self.record(op, sent.as_micros() as u64), answer)
@@ -258,7 +258,7 @@ impl<'a> Cooperative<'a> {
         let shards = match signed.request.action {
             // Any home may hold a standing vote for the account, and must give it up.
             Action::Account(_, AccountChange::Close) => network.shards().collect(),
-            _ => signed.request.shards(network),
+            _ => self.world.shards(&signed.request),
         };
         if scenario.ground.has_room()
             && !self.is_misdated(id)
@@ -315,7 +315,7 @@ impl<'a> Cooperative<'a> {
     /// quorums and a client to answer.
     async fn pursue(&self, signed: &SignedRequest, sent: Duration) -> Result<Decided, Error> {
         let World { time, scenario, quorums, watch, findings, .. } = self.world;
-        let (key, shards) = (signed.request.key, signed.request.shards(&self.world.latest));
+        let (key, shards) = (signed.request.key, self.world.shards(&signed.request));
         let mut is_first_try = true;
         loop {
             let client = self.next_client().await;

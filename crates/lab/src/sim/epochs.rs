@@ -4,12 +4,13 @@
 //! - No block has a frame that a retired key signed.
 //! - Nothing commits that home started while one of its cooperatives was suspended.
 //! - An abort for a suspension or a false co-signature is true in some epoch since the request started.
+//! - Every shard records a transfer while its cooperatives are where they were when it started.
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyport_protocol::{
     Action, CooperativeId, Decision, Digest, Frame, Inputs, LiveNetwork, Network, Outcome, Purpose,
-    Reason, Rekey, ShardId, SignedRequest, Step, Transfer,
+    Reason, Rekey, ShardId, SignedRequest, Transfer,
 };
 
 pub struct Epochs {
@@ -55,12 +56,28 @@ impl Epochs {
                 .2
                 .push(signed.clone());
         }
-        if let Some(Step::Rekey(rekey)) = inputs.amendment.as_deref()
-            && network.cooperative(rekey.cooperative).is_some_and(|it| it.shard == shard)
-        {
-            self.rekeys.push(Rekey::clone(rekey));
+        for rekey in network.residents(shard).iter().filter_map(|&it| next.rekey_of(it)) {
+            if !self.rekeys.contains(rekey) {
+                self.rekeys.push(rekey.clone());
+            }
         }
         Ok(())
+    }
+
+    /// Checks a decision that a block has recorded under `network`.
+    pub fn check_placement(&self, decision: &Decision, network: &Network) -> Result<(), String> {
+        let Some((epoch, _, copies)) = self.offered.get(&decision.request) else { return Ok(()) };
+        let (then, request) =
+            (self.latest.at(*epoch).expect("a shard has reached it"), &copies[0].request);
+        let legs = request.transfer().into_iter().flat_map(|it| it.legs());
+        let mut named = legs.map(|leg| leg.account.cooperative).chain([request.key.submitter]);
+        let has_moved = |&id: &CooperativeId| network.stays(id).len() > then.stays(id).len().max(1);
+        match named.find(has_moved) {
+            Some(id) => {
+                Err(format!("{} started before {id} moved, and was recorded after", request.key.id))
+            }
+            None => Ok(()),
+        }
     }
 
     pub fn judge(&self, Decision { key, request, outcome, .. }: &Decision) -> Result<(), String> {

@@ -112,10 +112,13 @@ pub async fn roll_call(world: &World) {
         let (height, keys) = (Some(chains.tip(id.shard).height), chains.decided(id.shard).clone());
         let residents = world.latest.residents(id.shard).iter();
         let series = residents.flat_map(|&whose| [whose.into(), Series::notices(whose)]);
-        let entries = series.map(|it| (it, 1..chains.entry_count(it) + 1)).collect();
-        let own =
-            keys.iter().filter(|key| scenario.network.shard_of(key.submitter) == Some(id.shard));
-        let requests = own.clone().filter_map(|&key| Some(chains.decision(key)?.request)).collect();
+        let entries = series
+            .map(|it| (it, chains.moves.first_number(it)..chains.entry_count(it) + 1))
+            .collect();
+        let requests = chains.requests(id.shard).clone();
+        // No one shard can say that of a cooperative that has moved.
+        let is_settled = |key: &&RequestKey| matches!(world.latest.stays(key.submitter), [only] if (only.shard, only.epoch) == (id.shard, 0));
+        let own = keys.iter().filter(is_settled);
         let unused = own.map(|&key| next_to(key)).filter(|&key| chains.is_forgotten(key));
         Debt { id, height, requests, unused: unused.take(UNUSED).collect(), keys, entries }
     };

@@ -232,9 +232,9 @@ impl<'a> Gateways<'a> {
         });
         let answer = read.await;
         let record = Record::new(op, sent_us, time.now_us(), Outcome::Unknown);
-        let World { scenario, quorums, findings, .. } = self.world;
+        let World { quorums, findings, .. } = self.world;
         let shards = [COOPERATIVE, account_id(account).cooperative];
-        let shards = Vec::from_iter(shards.iter().filter_map(|&it| scenario.network.shard_of(it)));
+        let shards = Vec::from_iter(shards.iter().flat_map(|&it| self.world.homes(it)));
         let from = sent.max(gateway.well_from.get());
         if time.now() >= quorums.deadline(gateway.host, &shards, Age::New, from) {
             findings.violation(format_args!("a read of {account}, sent at {sent:.3?}, was late"));
@@ -321,7 +321,7 @@ impl<'a> Gateways<'a> {
         let World { scenario, quorums, time, findings, .. } = self.world;
         let Verdict::Aborted { reason, .. } = outcome else { return };
         let (shards, during) =
-            (request.shards(&scenario.network), sent.saturating_sub(RECOVERY)..time.now());
+            (self.world.shards(request), sent.saturating_sub(RECOVERY)..time.now());
         let is_false = |Gateway { host, well_from, .. }: &Gateway| match reason {
             // A gateway whose own clock is wrong may withdraw the request.
             Abort::Expired => {
@@ -516,7 +516,7 @@ impl Errand<'_, '_> {
     }
 
     fn shards(&self) -> Vec<ShardId> {
-        self.request.shards(&self.gateway.world.scenario.network)
+        self.gateway.world.shards(&self.request)
     }
 
     /// When the key expires or expired, by the date of the clock that made it.

@@ -145,9 +145,9 @@ fn judge(
         }
     }
 
-    let shard = world.latest.shard_of(payer.cooperative).expect("it exists");
-    let [made_ms, ended_ms] =
-        [0, 1].map(|it| world.watch.lock().chains.age_ms(shard, sides[0][it].height));
+    let [made_ms, ended_ms] = [0, 1].map(|it| {
+        world.watch.lock().chains.moves.age_at_ms(payer.cooperative, sides[0][it].number)
+    });
     let is_overdue = ended_ms - made_ms >= 1_000 * u64::from(seconds);
     let was_refused = |reason| answers.iter().any(|it| it.1 == Outcome::Aborted { reason, leg: 0 });
     let has_expired = end.0 == NoticeKind::Expired;

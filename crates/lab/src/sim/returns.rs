@@ -73,11 +73,9 @@ impl<'a> Returns<'a> {
     }
 
     pub fn check(&self) {
-        let World { scenario, watch, findings, .. } = self.world;
+        let World { watch, findings, .. } = self.world;
         let chains = &watch.lock().chains;
-        let home = scenario.network.shard_of(COOPERATIVE).expect("it exists");
-        let may_be_old =
-            chains.age_ms(home, chains.tip(home).height) >= RETURN_WINDOW_DAYS as u64 * 86_400_000;
+        let may_be_old = chains.moves.age_ms(COOPERATIVE) >= RETURN_WINDOW_DAYS as u64 * 86_400_000;
         let refused = Some(Outcome::Aborted { reason: Reason::NotReturnable, leg: 0 });
         for race in self.races.borrow().iter() {
             let mut paid = 0;

@@ -1,6 +1,6 @@
 //! What the parts of a run share.
 
-use std::{panic::AssertUnwindSafe, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, panic::AssertUnwindSafe, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use parking_lot::Mutex;
@@ -55,8 +55,7 @@ impl World {
     pub fn judge_idleness(&self, key: RequestKey, client: Host, sent: Duration) {
         let Self { quorums, time, latest, watch, findings, .. } = self;
         findings.reached(RarePath::Lapsed);
-        let home = latest.shard_of(key.submitter).expect("it exists");
-        let idle = watch.lock().chains.longest_idle(home, sent..time.now());
+        let idle = watch.lock().chains.longest_idle(&self.homes(key.submitter), sent..time.now());
         let shards = Vec::from_iter(latest.shards());
         if idle > Duration::from_millis(Frame::START_WITHIN_MS)
             && quorums.held(client, &shards, sent.saturating_sub(RECOVERY)..time.now())
@@ -66,6 +65,19 @@ impl World {
                 "{id}, sent at {sent:.3?}, lapsed, and home was idle for {idle:.3?}"
             ));
         }
+    }
+
+    /// The shards on which a cooperative lives, has lived or may live.
+    pub fn homes(&self, cooperative: CooperativeId) -> Vec<ShardId> {
+        let present = || Vec::from_iter(self.latest.shard_of(cooperative));
+        self.scenario.movers.get(&cooperative).cloned().unwrap_or_else(present)
+    }
+
+    /// The same for all that a request names.
+    pub fn shards(&self, request: &Request) -> Vec<ShardId> {
+        let legs = request.transfer().into_iter().flat_map(|it| it.legs());
+        let named = legs.map(|leg| leg.account.cooperative).chain([request.key.submitter]);
+        Vec::from_iter(BTreeSet::from_iter(named.flat_map(|it| self.homes(it))))
     }
 
     /// Whether a host's replica has its seat in the latest epoch, and must be as good as new once the faults have healed.
@@ -159,9 +171,9 @@ impl World {
     pub fn is_unexpired(&self, request: &Request, client: Host, sent: Duration) -> bool {
         let Self { scenario, quorums, time, .. } = self;
         let lead_ms = u64::from(scenario.network.timing().clock_tolerance_ms) + 2 * SKEW_MS as u64;
-        let home = self.latest.shard_of(request.key.submitter);
+        let homes = self.homes(request.key.submitter);
         !request.has_expired(time.date_ms(scenario.auditor_host()) + lead_ms)
-            && quorums.held(client, home.as_slice(), sent.saturating_sub(RECOVERY)..time.now())
+            && quorums.held(client, &homes, sent.saturating_sub(RECOVERY)..time.now())
     }
 
     /// Runs `main` on a host that has been plugged in. A panic in it is a violation.

@@ -2,6 +2,7 @@
 
 mod feeds;
 mod gateways;
+mod moves;
 mod refusals;
 mod story;
 

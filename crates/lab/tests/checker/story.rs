@@ -31,6 +31,7 @@ impl Story {
             history: Vec::new(),
             absences: Vec::new(),
             floods: Vec::new(),
+            moves: Vec::new(),
             has_room: false,
             clock_error_us: 0,
             balances: balances.collect(),

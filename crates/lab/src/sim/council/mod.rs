@@ -7,11 +7,14 @@
 //! It also nominates the scenario's successors, and seats each once that is ready, by choice just before a fault begins.
 //! It may [add a shard](super::growth), most often in the first amendment and as the newcomer's home.
 //! If the network has begun in format 2, it switches format 3 on at such a moment too, alone or together with a change of seat.
+//! `moving` has what it does if the scenario has movers.
 //!
 //! With quorums, a motion must take effect on one shard within 10 s, and an amendment on all within 10 s more, with no further
 //! submission. `epochs` checks what the shards make of it.
 
-use std::{cell::RefCell, collections::BTreeMap, mem, sync::Arc, time::Duration};
+mod moving;
+
+use std::{cell::RefCell, collections::BTreeMap, mem, ops::Range, sync::Arc, time::Duration};
 
 use rand::{RngExt, seq::IteratorRandom};
 use rand_chacha::ChaCha8Rng;
@@ -70,21 +73,23 @@ impl<'a> Council<'a> {
             }
             let mut new_terms = self.seats();
             new_terms.extend(switch().filter(|_| Some(time.now()) >= switch_at));
+            if !scenario.movers.is_empty()
+                && latest.has_format_3()
+                && rng.random_ratio(if new_terms.is_empty() { 3 } else { 2 }, 4)
+            {
+                self.advance_moves(episodes, &mut rng).await;
+                continue;
+            }
             if new_terms.is_empty() || rng.random_ratio(1, 4) {
                 time.sleep(millis(&mut rng, 0..1_000)).await;
                 self.pass(vec![self.draw(&mut rng)], &mut rng).await;
-                self.rekey(&mut rng).await;
+                let able = self.cooperatives().filter(|&it| self.recovery(it).is_some());
+                if let Some(cooperative) = able.choose(&mut rng) {
+                    self.rekey(cooperative, &mut rng).await;
+                }
                 continue;
             }
-            let soon = time.now()..time.now() + Duration::from_millis(1_500);
-            if let Some(fault) = episodes
-                .iter()
-                .map(|it| it.during.start)
-                .filter(|it| soon.contains(it))
-                .choose(&mut rng)
-            {
-                time.sleep_until(fault.saturating_sub(millis(&mut rng, 0..400))).await;
-            }
+            self.aim_at_a_fault(episodes, 0..400, &mut rng).await;
             self.pass(new_terms, &mut rng).await;
         }
         while let Some(switch) = switch()
@@ -99,6 +104,21 @@ impl<'a> Council<'a> {
         while self.reinstatements().next().is_some() && self.pass(amnesty.clone(), &mut rng).await {
         }
         self.await_epoch(latest.epoch()).await;
+    }
+
+    /// Waits until so long before a fault, if one begins soon.
+    async fn aim_at_a_fault(
+        &self,
+        episodes: &[Episode],
+        lead_ms: Range<u64>,
+        rng: &mut ChaCha8Rng,
+    ) {
+        let time = &self.world.time;
+        let soon = time.now()..time.now() + Duration::from_millis(1_100 + lead_ms.end);
+        let faults = episodes.iter().map(|it| it.during.start).filter(|it| soon.contains(it));
+        if let Some(fault) = faults.choose(rng) {
+            time.sleep_until(fault.saturating_sub(millis(rng, lead_ms))).await;
+        }
     }
 
     /// Once the faults have healed, each nominee that is no liar must get ready.
@@ -169,8 +189,14 @@ impl<'a> Council<'a> {
     }
 
     fn is_overdue(&self, since: Duration) -> bool {
+        self.is_overdue_by(since, Duration::ZERO)
+    }
+
+    /// Whether every shard has had a quorum for 10 s since then, and so much more time has passed.
+    fn is_overdue_by(&self, since: Duration, more: Duration) -> bool {
         let World { quorums, time, latest, .. } = self.world;
-        time.now() > quorums.deadline(self.host, &Vec::from_iter(latest.shards()), Age::New, since)
+        time.now()
+            > quorums.deadline(self.host, &Vec::from_iter(latest.shards()), Age::New, since) + more
     }
 
     fn founding(&self, rng: &mut ChaCha8Rng) -> Vec<Change> {
@@ -197,8 +223,16 @@ impl<'a> Council<'a> {
                 site: holder.site.clone(),
             }
         });
-        let changes = stated.chain(growth.map(|(_, addition)| addition));
-        changes.chain([Change::Council(council), admission]).chain(nominations).collect()
+        // A mover needs a recovery key to replace its own.
+        let keys = scenario.movers.keys().map(|&cooperative| {
+            let key = network.cooperative(cooperative).expect("it exists").key;
+            Change::Keys { cooperative, key, recovery: self.key() }
+        });
+        let copies = if network.has_format_3() { self.copies(rng) } else { Vec::new() };
+        let first = stated
+            .chain(growth.map(|(_, addition)| addition))
+            .chain([Change::Council(council), admission]);
+        first.chain(nominations).chain(keys).chain(copies).collect()
     }
 
     fn draw(&self, rng: &mut ChaCha8Rng) -> Change {
@@ -220,6 +254,10 @@ impl<'a> Council<'a> {
         suspended.map(|cooperative| Change::Reinstate { cooperative })
     }
 
+    fn recovery(&self, cooperative: CooperativeId) -> Option<PublicKey> {
+        self.world.latest.membership(cooperative)?.recovery
+    }
+
     /// A new key, which its cooperative will find.
     fn key(&self) -> PublicKey {
         let key = SecretKey::generate(&mut self.world.rng());
@@ -228,11 +266,9 @@ impl<'a> Council<'a> {
     }
 
     /// Has a cooperative replace its own key, by telling one replica at a time, and waits until every shard has that.
-    async fn rekey(&self, rng: &mut ChaCha8Rng) {
+    async fn rekey(&self, cooperative: CooperativeId, rng: &mut ChaCha8Rng) {
         let World { scenario, watch, latest, keys, findings, .. } = self.world;
-        let able =
-            self.cooperatives().filter_map(|it| Some((it, latest.membership(it)?.recovery?)));
-        let Some((cooperative, recovery)) = able.choose(rng) else { return };
+        let Some(recovery) = self.recovery(cooperative) else { return };
         let recovery =
             keys.lock().iter().find(|it| it.public() == recovery).cloned().expect("all are kept");
         let Ok(rekey) = Rekey::sign(latest, cooperative, self.key(), 0, &recovery) else { return };
@@ -247,15 +283,15 @@ impl<'a> Council<'a> {
 
     /// Uses up the next number, for these changes unless a rival wins. Returns whether that was in time.
     async fn pass(&self, changes: Vec<Change>, rng: &mut ChaCha8Rng) -> bool {
+        self.pass_from(0, changes, rng).await
+    }
+
+    /// The same, once the rounds before this one have been given up.
+    async fn pass_from(&self, mut round: u32, changes: Vec<Change>, rng: &mut ChaCha8Rng) -> bool {
         let World { scenario, watch, time, findings, latest, .. } = self.world;
-        let (network, mut round) = (latest.latest().clone(), 0);
+        let network = latest.latest().clone();
         let is_spent = || latest.epoch() > network.epoch();
-        let step = |motion| {
-            ToReplica::Step(Box::new(Step::Amendment {
-                signed: Arc::new(self.sign(&network, motion)),
-                executed_by: None,
-            }))
-        };
+        let step = |motion| self.step(&network, motion);
         while !is_spent() && rng.random_ratio(1, 4) {
             let mut changes = if network.epoch() == 0 { changes.clone() } else { Vec::new() };
             changes.push(Change::Agent { key: self.key() });
@@ -281,8 +317,17 @@ impl<'a> Council<'a> {
         let step = step(Amendment::after(&network, round, changes));
         let one = || Vec::from_iter(scenario.machines.iter().choose(rng).map(|it| it.id));
         let is_passed = self.urge(&step, one, is_spent).await;
-        self.enacted.borrow_mut().resize(latest.epoch() as usize, time.now());
+        self.note_enacted();
         is_passed
+    }
+
+    fn note_enacted(&self) {
+        self.enacted.borrow_mut().resize(self.world.latest.epoch() as usize, self.world.time.now());
+    }
+
+    fn step(&self, network: &Network, amendment: Amendment) -> ToReplica {
+        let signed = Arc::new(self.sign(network, amendment));
+        ToReplica::Step(Box::new(Step::Amendment { signed, executed_by: None }))
     }
 
     /// Offers a step again and again until it `is_done`. Returns whether that was in time.
