@@ -516,7 +516,7 @@ impl Errand<'_, '_> {
     }
 
     fn shards(&self) -> Vec<ShardId> {
-        self.gateway.world.shards(&self.request)
+        self.gateway.world.shards(self.request)
     }
 
     /// When the key expires or expired, by the date of the clock that made it.
