@@ -59,16 +59,23 @@ impl Amending {
         (self.next, self.fence) = (network.amendment_digest(), None);
     }
 
+    /// The network with the rekeys that a block has brought.
+    pub fn rekey<'a>(
+        &mut self,
+        network: &Network,
+        rekeys: impl IntoIterator<Item = &'a Rekey>,
+    ) -> Arc<Network> {
+        let rekeyed = network.with_rekeys(rekeys);
+        self.rekeys = rekeys_digest(&rekeyed);
+        Arc::new(rekeyed)
+    }
+
     /// Ends a block that ran under `network`, and returns the network of its children.
     pub fn end_block(&mut self, network: &Arc<Network>, step: Option<&Step>) -> Arc<Network> {
         assert_eq!(self.next, network.amendment_digest(), "a block ran in the wrong epoch");
         self.in_force = self.next;
         match step {
-            Some(Step::Rekey(rekey)) => {
-                let rekeyed = network.with_rekeys([&**rekey]);
-                self.rekeys = rekeys_digest(&rekeyed);
-                return Arc::new(rekeyed);
-            }
+            Some(Step::Rekey(rekey)) => return self.rekey(network, [&**rekey]),
             Some(Step::Fence(signed)) => {
                 self.fence = Some(signed.motion.joined(self.fence.as_ref(), network))
             }

@@ -138,8 +138,9 @@ impl Ledger {
         for debit in self.books.postings().filter(|posting| posting.side == Side::Debit) {
             *owed.entry(debit.account).or_default() += i128::from(debit.amount.0);
         }
-        let mut reserved = 0;
-        for (slot, cooperative) in self.served() {
+        let (mut reserved, slots) = (0, self.held());
+        let states = slots.iter().map(|&(slot, _)| &self.books.cooperatives[slot]);
+        for &(slot, cooperative) in &slots {
             for (member, Amount(amount)) in self.books.cooperatives[slot].reservations.holds() {
                 *owed.entry(AccountId { cooperative, member }).or_default() += i128::from(amount);
                 reserved += i128::from(amount);
@@ -174,9 +175,9 @@ impl Ledger {
             balances,
             held,
             reserved,
-            issued: self.books.cooperatives.iter().map(|own| i128::from(own.issued)).sum(),
+            issued: states.clone().map(|own| i128::from(own.issued)).sum(),
             outflow: self.books.streams.iter().map(Stream::outflow).sum(),
-            returned_credits: self.books.cooperatives.iter().map(|own| own.returns.count()).sum(),
+            returned_credits: states.map(|own| own.returns.count()).sum(),
             undecided: (self.books.undecided.len() + self.books.yeses().count()) as u64,
         })
     }

@@ -3,19 +3,20 @@
 use std::sync::Arc;
 
 use tallyport_protocol::{
-    Amendment, Digest, Fence, Header, Inputs, Network, Request, RequestId, RequestKey, ShardId,
-    SignedRequest, Stamp, TaggedHead, Verified, leaders, threads::Threads,
+    Amendment, CooperativeId, Digest, Fence, Header, Inputs, Network, Request, RequestId,
+    RequestKey, ShardId, SignedRequest, Stamp, TaggedHead, Verified, leaders, threads::Threads,
 };
 
 use crate::{
     Admission, Draft, Forecast, Ledger, ShelfLife,
-    accounts::Workspace,
+    accounts::{Changes, View, Workspace},
     amending::after_resume,
     books::Books,
     commit::{Claim, Closes, Closing, Execution},
     decisions::{Decided, Hashed},
     entries::Daybook,
     ids::{self, Ids, Turnover},
+    moving::{Moved, Sealed},
     timers::SteadyClock,
 };
 
@@ -58,19 +59,25 @@ impl<'a> Branch<'a> {
         self.books.amending.fence.as_ref()
     }
 
-    /// What a block at `time_ms` would make of this id. `None` if its home is another shard.
+    /// What a block at `time_ms` would make of this id. `None` unless this shard serves its cooperative.
     pub fn admission(&self, key: RequestKey, time_ms: u64) -> Option<Admission> {
-        let slot = ids::slot_of_ids(&self.ledger.network, self.header.shard, key.submitter)?;
+        let slot = self.slot_of_ids(key.submitter)?;
         Some(self.unless_outlived(key.id, self.admission_at(slot, key.id, time_ms)))
     }
 
     /// The same for a request, which [may be early](Request::may_be_early).
     pub fn admission_of(&self, request: &Request, time_ms: u64) -> Option<Admission> {
         let network = &self.ledger.network;
-        let slot = ids::slot_of_ids(network, self.header.shard, request.key.submitter)?;
+        let slot = self.slot_of_ids(request.key.submitter)?;
         let admission =
             self.ids(slot).admission_of(&self.books.ids[slot], request, time_ms, network);
         Some(self.unless_outlived(request.key.id, admission))
+    }
+
+    /// Where a cooperative's ids are, if the shard serves it.
+    fn slot_of_ids(&self, id: CooperativeId) -> Option<usize> {
+        let slot = ids::slot_of_ids(&self.ledger.network, self.header.shard, id)?;
+        (!self.books.is_shadow(slot / 2)).then_some(slot)
     }
 
     fn unless_outlived(&self, id: RequestId, admission: Admission) -> Admission {
@@ -143,6 +150,11 @@ impl<'a> Branch<'a> {
         self.books.has_answered(fence.round)
     }
 
+    /// Whether the copy of a cooperative needs a block.
+    pub fn is_copy_due(&self) -> bool {
+        self.books.is_copy_due(self.next_network())
+    }
+
     /// Whether the pause before a move needs a block.
     pub fn is_pause_due(&self) -> bool {
         self.books.is_pause_due(self.next_network(), self.header.shard)
@@ -213,6 +225,7 @@ impl<'a> Branch<'a> {
         }
         assert_eq!(books.has_format_3, network.has_format_3(), "a state is of its epoch's format");
         books.admit(network, parent.shard);
+        books.follow_placement(network, parent.shard);
         if network.resumed_from(parent).is_some() {
             books.amending.resume(network);
         }
@@ -242,14 +255,11 @@ impl<'a> Branch<'a> {
 
         let shelf_life = execution.shelf_life;
         let Execution { accounts, ids, mut books, decisions, requests, daybook, .. } = execution;
-        let step =
-            inputs.amendment.as_deref().filter(|it| books.permits(network, parent.shard, it));
-        let next_network = books.amending.end_block(network, step);
         books.salt = inputs.salt.or(books.salt);
 
         books.note_holds(network, parent.shard);
         let (entries, salt) = (daybook.close(&mut books), books.salt);
-        let (accounts, (hashed, (ids, requests))) = threads.join(
+        let (mut accounts, (hashed, (ids, requests))) = threads.join(
             || accounts.seal(),
             || {
                 threads.join(
@@ -263,6 +273,12 @@ impl<'a> Branch<'a> {
                 )
             },
         );
+        let Moved { vacated, rekeys } = self.tend_copies(&mut books, time_ms, &accounts, &ids);
+        vacated.iter().for_each(|&slot| accounts.vacate(slot));
+        let rekeyed = (!rekeys.is_empty()).then(|| books.amending.rekey(network, &rekeys));
+        let step =
+            inputs.amendment.as_deref().filter(|it| books.permits(network, parent.shard, it));
+        let next_network = books.amending.end_block(rekeyed.as_ref().unwrap_or(network), step);
         let (decisions, roots) = books.file(network, parent, time_ms, hashed, requests);
         let residents = books.residents(network.slots(parent.shard), &accounts.summaries);
         let heads = books.heads();
@@ -302,6 +318,30 @@ impl<'a> Branch<'a> {
             heads,
             decisions,
             shelf_life,
+            vacated,
         }
+    }
+
+    /// Goes on with the copies that the next block sends or takes, given what it has done to the accounts and the ids.
+    fn tend_copies(
+        &self,
+        books: &mut Books,
+        date_ms: u64,
+        changes: &Changes,
+        turnovers: &[Turnover],
+    ) -> Moved {
+        if !books.has_copies() {
+            return Moved::default();
+        }
+        let (ledger, drafts) = (self.ledger, self.drafts.iter());
+        let accounts =
+            View::new(&ledger.accounts, drafts.clone().map(|it| &it.accounts).collect(), changes);
+        let ids = ids::Workspace::new(
+            0,
+            &ledger.ids,
+            drafts.map(|it| &it.ids[..]).chain([turnovers]).collect(),
+        );
+        let (network, parent, before) = (self.next_network(), self.header, self.books);
+        books.tend_copies(&Sealed { network, parent, date_ms, before, accounts, ids, turnovers })
     }
 }

@@ -2,6 +2,7 @@
 
 use std::sync::Arc;
 
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{Backdated, Holds, Network};
 
 use crate::{
@@ -39,7 +40,7 @@ impl CooperativeState {
 }
 
 /// How far a cooperative's entries, or its notices, have been numbered.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Numbering {
     /// How many there have been.
     pub count: u64,

@@ -12,7 +12,7 @@ use tallyport_protocol::{Digest, Domain, Header, RequestId, Switch, format};
 use crate::{
     books::Books,
     commit::KeyTable,
-    moving::{OwnClock, Pauses, Role},
+    moving::{Departures, OwnClock, Pauses, Role},
     stream::Stream,
     timers::SteadyClock,
 };
@@ -43,6 +43,7 @@ pub(crate) struct CooperativeAdditions {
     /// Whether the shard serves this slot.
     pub role: Role,
     pub clock: OwnClock,
+    pub departures: Departures,
 }
 
 impl CooperativeAdditions {
@@ -54,7 +55,7 @@ impl CooperativeAdditions {
 
     /// What each block hashes of it. Anything large is here by its digest.
     fn summary(&self) -> impl BorshSerialize {
-        (self.earlier_entries, self.switched_ms, &self.role, self.clock)
+        (self.earlier_entries, self.switched_ms, &self.role, self.clock, &self.departures)
     }
 }
 

@@ -21,7 +21,8 @@ impl Ledger {
     /// state, since no receipt will tell that. If that is a commit its tag becomes 0, because the holder has not paid for this key.
     pub fn bequest(&self) -> impl Iterator<Item = ((CooperativeId, OnceTable), InheritedTable)> {
         let residents = self
-            .served()
+            .held()
+            .into_iter()
             .map(|(slot, id)| (id, &self.books.cooperatives[slot], self.books.own_now_ms(slot)));
         let tables = residents.flat_map(|(id, own, steady_ms)| {
             OnceTable::ALL.map(|it| ((id, it), &own.added.once[it.index()], steady_ms))

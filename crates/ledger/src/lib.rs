@@ -48,7 +48,7 @@ pub use crate::{
     decisions::Decisions,
     forecast::Forecast,
     ids::Admission,
-    moving::MoveProgress,
+    moving::{CopyProgress, MoveProgress},
     snapshot::{Frozen, SnapshotError},
 };
 use crate::{
@@ -94,6 +94,8 @@ pub struct Draft {
     heads: Tree,
     decisions: Decisions,
     shelf_life: ShelfLife,
+    /// The slots that end with it.
+    vacated: Vec<usize>,
 }
 
 /// How soon a block's voters must have it. The ledger has only the leader's word for the time, so
@@ -265,6 +267,7 @@ impl Ledger {
             || self.ids.iter_mut().zip(draft.ids).for_each(|(ids, turnover)| ids.apply(turnover)),
             || self.accounts.apply(draft.accounts, threads),
         );
+        draft.vacated.iter().for_each(|slot| self.ids[2 * slot..][..2].fill(Used::default()));
         (self.header, self.books, self.heads) = (draft.header, draft.books, draft.heads);
         (self.network, self.next_network) = (draft.network, draft.next_network);
         (self.roots, self.residents) = (draft.roots, draft.residents);
@@ -273,7 +276,7 @@ impl Ledger {
 
     /// Every account that exists, ascending.
     pub fn accounts(&self) -> impl Iterator<Item = (AccountId, Account)> {
-        self.accounts.iter(self.served())
+        self.accounts.iter(self.held().into_iter())
     }
 
     /// The proof of an account's state, given the latest block's certificate. `None` if its cooperative

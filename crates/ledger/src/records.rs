@@ -113,6 +113,60 @@ impl<K: Key, V: Clone> Records<K, V> {
         self.0.iter().flat_map(move |root| root.records(count))
     }
 
+    /// How many have this key or a lower one.
+    pub fn count_up_to(&self, key: K) -> usize {
+        let (mut count, mut next) = (0, self.0.as_ref());
+        while let Some(node) = next {
+            (count, next) = match &node.below {
+                Below::Leaf(records) => (count + records.partition_point(|it| it.0 <= key), None),
+                Below::Fork([low, high]) if high.lowest <= key => (count + low.count, Some(high)),
+                Below::Fork([low, _]) => (count, Some(low)),
+            };
+        }
+        count
+    }
+
+    /// What would [turn](Self::set) `earlier` into these, ascending. It passes over the nodes that the two share.
+    pub fn edits_since(&self, earlier: &Self) -> Vec<(K, Option<V>)>
+    where
+        V: PartialEq,
+    {
+        let mut unseen = [earlier, self].map(|it| Vec::from_iter(&it.0));
+        let mut differing = BTreeMap::<K, [Option<&V>; 2]>::new();
+        loop {
+            let side = match unseen.each_ref().map(|it| it.last()) {
+                [None, None] => break,
+                [Some(old), Some(new)] if Arc::ptr_eq(old, new) => {
+                    unseen.iter_mut().for_each(|it| _ = it.pop());
+                    continue;
+                }
+                // The one that begins lower, or else the larger, cannot be the next that they share.
+                [Some(old), Some(new)] => {
+                    usize::from((new.lowest, old.count) < (old.lowest, new.count))
+                }
+                [old, _] => usize::from(old.is_none()),
+            };
+            match &unseen[side].pop().expect("that side has a node").below {
+                Below::Fork([low, high]) => unseen[side].extend([high, low]),
+                Below::Leaf(records) => {
+                    records
+                        .iter()
+                        .for_each(|(key, it)| differing.entry(*key).or_default()[side] = Some(it));
+                }
+            }
+        }
+        let edits = differing.into_iter().filter(|(_, [old, new])| old != new);
+        edits.map(|(key, [_, new])| (key, new.cloned())).collect()
+    }
+
+    /// Gives a key this record, or none.
+    pub fn set(&mut self, key: K, record: Option<V>) {
+        match record {
+            Some(record) => self.insert(key, record),
+            None => _ = self.remove(key),
+        }
+    }
+
     /// Adds or replaces a record.
     pub fn insert(&mut self, key: K, value: V) {
         self.0 = match &self.0 {
@@ -295,6 +349,10 @@ mod tests {
                 assert_eq!(records.digest() == before.digest(), map == map_before);
                 assert!(records.iter_after(second as usize).copied().eq(map.clone().into_iter().skip(second as usize)));
                 assert_eq!(records.pruned(key..=key, 1).root(), Some(records.digest().unwrap_or_default()));
+                assert_eq!(records.count_up_to(key), map.range(..=key).count());
+                assert_eq!(records.edits_since(&before), Vec::from_iter((map != map_before).then_some((key, value))));
+                let all = map.iter().map(|(&key, &it)| (key, Some(it)));
+                assert_eq!(records.edits_since(&Records::default()), Vec::from_iter(all));
                 let rebuilt: Records<(u64, u64), u8> = decode(&encode(&map)).unwrap();
                 assert_eq!(rebuilt.digest(), records.digest());
             }

@@ -152,6 +152,11 @@ impl Stream {
         self.counts.paid += net;
     }
 
+    /// The weight of its unacknowledged messages, and of the pledges that stand.
+    pub fn load(&self) -> u64 {
+        self.counts.load
+    }
+
     /// Whether this block has sent anything.
     pub fn is_being_written(&self) -> bool {
         !self.open.0.is_empty()

@@ -119,9 +119,9 @@ impl Part {
 }
 
 impl Message {
-    /// Whether it is a step of a transfer or of a pause, which somebody may be waiting for. The others keep standing votes and copies up.
+    /// Whether it is a step of a transfer or of a move, which somebody may be waiting for. The others keep standing votes up.
     pub fn is_of_a_transfer(&self) -> bool {
-        !matches!(self, Self::Standing(_) | Self::Heeded(_) | Self::Heartbeat | Self::Part(_))
+        !matches!(self, Self::Standing(_) | Self::Heeded(_) | Self::Heartbeat)
     }
 
     /// What it costs to carry, in legs.

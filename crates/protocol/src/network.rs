@@ -419,6 +419,12 @@ impl Network {
         self.rekeys.present(self, id)
     }
 
+    /// That rekey, after those that it has replaced under the same recovery key.
+    pub fn rekeys_of(&self, id: CooperativeId) -> impl Iterator<Item = &Rekey> {
+        let listed = self.rekey_of(id).map(|it| it.listed);
+        listed.into_iter().flat_map(move |listed| self.rekeys.of(id, listed))
+    }
+
     /// The keys that cooperatives have replaced by themselves.
     pub fn rekeys(&self) -> &Rekeys {
         &self.rekeys

@@ -166,7 +166,11 @@ impl Rekeys {
         if self.0.is_empty() { None } else { self.of(id, listed(directory, id)?).next_back() }
     }
 
-    fn of(&self, id: CooperativeId, listed: Listed) -> impl DoubleEndedIterator<Item = &Rekey> {
+    pub(crate) fn of(
+        &self,
+        id: CooperativeId,
+        listed: Listed,
+    ) -> impl DoubleEndedIterator<Item = &Rekey> {
         let places: RangeInclusive<Place> = (id, listed, 0)..=(id, listed, u32::MAX);
         self.0.range(places).map(|(_, rekey)| rekey)
     }

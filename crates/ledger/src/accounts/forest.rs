@@ -106,6 +106,11 @@ impl Forest {
         }
     }
 
+    /// Drops a tree's leaves.
+    pub fn clear(&mut self, slot: usize) {
+        self.0[slot] = vec![Vec::new()];
+    }
+
     /// Appends the pair under each of these parents. It first reads a byte of each, so that their misses overlap.
     fn fetch(&self, level: usize, parents: &[u64], pairs: &mut Vec<[Digest; 2]>) {
         for &parent in parents {

@@ -14,6 +14,7 @@ mod forest;
 mod opening;
 mod register;
 mod rows;
+mod view;
 mod workspace;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -27,6 +28,7 @@ use self::forest::{Forest, Rehashed};
 pub use self::opening::GenesisError;
 pub(crate) use self::{
     register::{FrozenRegister, Register},
+    view::View,
     workspace::Workspace,
 };
 
@@ -49,7 +51,7 @@ pub(crate) struct Summary {
     pub account_count: u32,
     /// The sum of the balances. It wraps only in a block that will never be final.
     pub total: u64,
-    index_pages: u32,
+    pub index_pages: u32,
 }
 
 /// What one block changed.
@@ -62,6 +64,18 @@ pub(crate) struct Changes {
     page_trees: Rehashed,
     index_trees: Rehashed,
     pub summaries: Vec<Summary>,
+    /// Slots that will soon have so many rows.
+    reserved: Vec<(usize, u32)>,
+    /// Slots that end with the block.
+    vacated: Vec<usize>,
+}
+
+impl Changes {
+    /// Drops all of a slot's accounts. No later block reads or writes it.
+    pub fn vacate(&mut self, slot: usize) {
+        self.summaries[slot] = Summary::default();
+        self.vacated.push(slot);
+    }
 }
 
 /// Index pages, by slot and lowest number, each after its place in the index.
@@ -99,6 +113,11 @@ impl Table {
 
     pub fn summaries(&self) -> &[Summary] {
         &self.summaries
+    }
+
+    /// The account in a row. Those beyond the last row or slot are unknown.
+    fn get(&self, slot: usize, row: u32) -> Account {
+        self.registers.get(slot).map(|it| it.get(row)).unwrap_or_default()
     }
 
     /// Every account of these slots with their cooperatives.
@@ -140,6 +159,7 @@ impl Table {
     pub fn apply(&mut self, changes: Changes, threads: Threads) {
         let slots = changes.summaries.len();
         self.registers.resize_with(slots, Register::default);
+        changes.reserved.iter().for_each(|&(slot, rows)| self.registers[slot].reserve(rows));
         let set_rows = || {
             for (address, account) in changes.accounts {
                 let (slot, row) = locate(address);
@@ -154,6 +174,11 @@ impl Table {
         }
         self.index_trees.apply(slots, changes.index_trees);
         self.summaries = changes.summaries;
+        for slot in changes.vacated {
+            self.registers[slot] = Register::default();
+            self.page_trees.clear(slot);
+            self.index_trees.clear(slot);
+        }
     }
 }
 

@@ -121,6 +121,11 @@ impl Register {
         self.rows.set(row, [balance.0, last_entry.number() << 8 | flags]);
     }
 
+    /// Makes room for so many rows at once.
+    pub fn reserve(&mut self, rows: u32) {
+        self.rows.reserve(rows);
+    }
+
     pub fn page(&self, number: usize) -> Page {
         Page(std::array::from_fn(|offset| self.get((number * PAGE_ACCOUNTS + offset) as u32)))
     }

@@ -61,8 +61,7 @@ impl Rows {
     pub fn set(&mut self, row: u32, value: Row) {
         assert!(row <= self.count, "a list has no gaps");
         if row as usize == self.cells.len() {
-            self.cells =
-                (0..=row + row / 16).map(|row| self.get(row).map(AtomicU64::new)).collect();
+            self.reserve(row + row / 16 + 1);
         }
         self.count = self.count.max(row + 1);
         let cell = &self.cells[row as usize];
@@ -70,6 +69,13 @@ impl Rows {
             reader.upgrade().inspect(|it| _ = it.lock().entry(row).or_insert(load(cell))).is_some()
         });
         cell.iter().zip(value).for_each(|(word, value)| word.store(value, Release));
+    }
+
+    /// Makes room for so many rows in all.
+    pub fn reserve(&mut self, rows: u32) {
+        if rows as usize > self.cells.len() {
+            self.cells = (0..rows).map(|row| self.get(row).map(AtomicU64::new)).collect();
+        }
     }
 
     pub fn freeze(&self) -> FrozenRows {

@@ -1,6 +1,6 @@
 //! The accounts as one block sees them while it executes, and hashing what it did to them.
 
-use std::mem;
+use std::{collections::BTreeMap, mem};
 
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
@@ -30,6 +30,9 @@ pub(crate) struct Workspace<'a> {
     addresses: Vec<(u64, u32)>,
     index: IndexChanges,
     summaries: Vec<Summary>,
+    /// The rows of shadows that the block has written, by their addresses. No copy is of one.
+    written: BTreeMap<u64, Account>,
+    reserved: Vec<(usize, u32)>,
 }
 
 /// A block's copy of an account.
@@ -52,8 +55,19 @@ impl<'a> Workspace<'a> {
         let new = summaries.len()..network.slots(shard).len();
         summaries.resize(new.end, Summary { index_pages: 1, ..Summary::default() });
         let index = new.map(|slot| ((slot, 0), (0, IndexPage::default()))).collect();
-        let (copies, addresses) = Default::default();
-        Self { network, shard, table, ancestors, copies, addresses, index, summaries }
+        let (copies, addresses, written, reserved) = Default::default();
+        Self {
+            network,
+            shard,
+            table,
+            ancestors,
+            copies,
+            addresses,
+            index,
+            summaries,
+            written,
+            reserved,
+        }
     }
 
     /// Copies accounts ahead of need. It changes nothing but the time that reading them takes.
@@ -128,7 +142,7 @@ impl<'a> Workspace<'a> {
             Some(accounts[accounts.binary_search_by_key(&address, |&(at, _)| at).ok()?].1)
         });
         let (slot, row) = locate(address);
-        changed.unwrap_or_else(|| self.table.registers[slot].get(row))
+        changed.unwrap_or_else(|| self.table.get(slot, row))
     }
 
     /// How many accounts the cooperative in a slot has.
@@ -157,6 +171,34 @@ impl<'a> Workspace<'a> {
         self.copy(id, address(slot, row), Account::default());
     }
 
+    /// Says that a shadow will have so many rows.
+    pub fn reserve(&mut self, slot: usize, rows: u32) {
+        self.reserved.push((slot, rows));
+    }
+
+    /// Replaces a row of a shadow, or adds the next.
+    pub fn write_row(&mut self, slot: usize, row: u32, account: Account) {
+        let (at, count) = (address(slot, row), self.summaries[slot].account_count);
+        if row <= count {
+            let before = self.written.insert(at, account);
+            let before =
+                before.or_else(|| (row < count).then(|| self.original(at))).unwrap_or_default();
+            let summary = &mut self.summaries[slot];
+            summary.total =
+                summary.total.wrapping_sub(before.balance.0).wrapping_add(account.balance.0);
+            summary.account_count = count.max(row + 1);
+        }
+    }
+
+    /// The same for an index page.
+    pub fn write_page(&mut self, slot: usize, place: u32, page: IndexPage) {
+        let (count, key) = (&mut self.summaries[slot].index_pages, (slot, page.lowest()));
+        if place <= *count && self.index.get(&key).is_none_or(|it| it.0 == place) {
+            *count = (*count).max(place + 1);
+            self.index.insert(key, (place, page));
+        }
+    }
+
     fn slot(&self, id: AccountId) -> Option<usize> {
         self.network.slot(self.shard, id.cooperative)
     }
@@ -178,7 +220,17 @@ impl<'a> Workspace<'a> {
 
     /// Hashes the edited accounts and index pages up to their cooperatives' roots.
     pub fn seal(self) -> Changes {
-        let Self { table, ancestors, copies, mut addresses, index, mut summaries, .. } = self;
+        let Self {
+            table,
+            ancestors,
+            copies,
+            mut addresses,
+            index,
+            mut summaries,
+            written,
+            reserved,
+            ..
+        } = self;
         addresses.sort_by_key(|&(address, _)| address);
         let mut accounts = Vec::with_capacity(addresses.len());
         for (address, place) in addresses {
@@ -187,6 +239,10 @@ impl<'a> Workspace<'a> {
                 *total = total.wrapping_add(account.balance.0);
                 accounts.push((address, account));
             }
+        }
+        if !written.is_empty() {
+            accounts.extend(written);
+            accounts.sort_by_key(|&(address, _)| address);
         }
         let layers = ancestors.iter().map(|changes| &changes.accounts[..]).chain([&accounts[..]]);
         let layers = Vec::from_iter(layers);
@@ -210,7 +266,15 @@ impl<'a> Workspace<'a> {
             table.index_trees.rehash(earlier, leaves, |slot| summaries[slot].index_pages);
         roots.into_iter().for_each(|(slot, root)| summaries[slot].index = root);
 
-        Changes { accounts, index, page_trees, index_trees, summaries }
+        Changes {
+            accounts,
+            index,
+            page_trees,
+            index_trees,
+            summaries,
+            reserved,
+            vacated: Vec::new(),
+        }
     }
 }
 

@@ -119,12 +119,10 @@ impl Books {
         self.streams.resize_with(network.shards().len(), Stream::default);
         self.standing.grow(network.shards().len());
         for (slot, &id) in network.slots(shard).iter().enumerate().skip(self.cooperatives.len()) {
-            let first = network.stays(id)[0];
             let mut own = CooperativeState::default();
-            if (first.shard, first.slot) == (shard, slot) {
+            own.added.role = Role::of_new(network, shard, slot, id);
+            if !own.is_shadow() {
                 self.standing.admit(id);
-            } else {
-                own.added.role = Role::Shadow;
             }
             self.cooperatives.push(own);
             self.return_window.forget_digest();

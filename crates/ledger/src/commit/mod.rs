@@ -81,8 +81,8 @@ pub(crate) use self::{
     home::Undecided,
     once::KeyTable,
     participant::Promise,
-    reservations::Reservations,
-    returns::{Payee, ReturnWindow},
+    reservations::{Reservation, Reservations},
+    returns::{Payee, ReturnDays, ReturnWindow},
     room::{Room, Turns, Waiting, Window, demands},
     standing::Standing,
 };
@@ -230,7 +230,8 @@ impl<'a> Execution<'a> {
                 Message::Pausing(ref step) => {
                     self.books.added.pauses.take(self.network, source, step)
                 }
-                Message::Heartbeat | Message::Part(_) => {}
+                Message::Part(ref part) => self.take_part(source, part),
+                Message::Heartbeat => {}
             }
         }
         self.renew_lease(source, delivery.sent);

@@ -48,8 +48,8 @@ pub(crate) struct Reservations {
     by_deadline: Records<(u64, RequestId), ()>,
 }
 
-#[derive(Clone, Copy, BorshSerialize, BorshDeserializeBounded)]
-struct Reservation {
+#[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub(crate) struct Reservation {
     /// The payer.
     member: u64,
     payee: AccountId,
@@ -93,6 +93,18 @@ impl Reservations {
     /// When the steady clock will next find one whose time is up.
     pub fn next_deadline_ms(&self) -> Option<u64> {
         self.by_deadline.first().map(|(deadline_ms, _)| deadline_ms)
+    }
+
+    pub fn records(&self) -> &Records<RequestId, Reservation> {
+        &self.by_id
+    }
+
+    /// Gives an id this reservation, or none, in a copy.
+    pub fn set(&mut self, id: RequestId, reservation: Option<Reservation>) {
+        if self.by_id.get(id).is_some() {
+            self.remove(id);
+        }
+        reservation.into_iter().for_each(|it| self.insert(id, it));
     }
 
     fn first_due(&self, clock_ms: u64) -> Option<RequestId> {

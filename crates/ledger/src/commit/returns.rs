@@ -50,6 +50,9 @@ pub(crate) struct Payee {
     returnable_after: u64,
 }
 
+/// All of a [`Payee`] but its records.
+pub(crate) type ReturnDays = (VecDeque<u64>, u64);
+
 /// The part of a credit that one return takes.
 struct Portion {
     slot: usize,
@@ -96,7 +99,19 @@ impl Payee {
         self.returned.get(entry).copied().unwrap_or(Amount::ZERO)
     }
 
-    fn set(&mut self, entry: u64, total: Amount) {
+    pub fn records(&self) -> &Records<u64, Amount> {
+        &self.returned
+    }
+
+    pub fn days(&self) -> ReturnDays {
+        (self.daily_counts.clone(), self.returnable_after)
+    }
+
+    pub fn set_days(&mut self, days: ReturnDays) {
+        (self.daily_counts, self.returnable_after) = days;
+    }
+
+    pub fn set(&mut self, entry: u64, total: Amount) {
         if total == Amount::ZERO {
             self.returned.remove(entry);
         } else {

@@ -105,6 +105,13 @@ pub(crate) struct Tally {
     early: Early,
 }
 
+/// All that a shard knows of a queue, apart from its ids and its traces.
+#[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
+pub(crate) struct Remainder {
+    forgotten: Spans,
+    early: Early,
+}
+
 /// The ids that were withdrawn before their dates. There is room for `remembered_ids`, and further ones wait for their
 /// dates. Otherwise a cooperative could fill `id_limit` at its leisure, with ids that are never forgotten.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserializeBounded)]
@@ -145,11 +152,43 @@ pub(crate) struct Turnover {
     requeued: Vec<RequestId>,
 }
 
+impl Turnover {
+    /// The ids that the block took off the front.
+    pub fn removed(&self) -> &[RequestId] {
+        &self.removed
+    }
+}
+
 impl Tally {
     /// Commits to all of it.
     pub fn summary(&self) -> impl BorshSerialize {
         let Self { forgotten, traces, count, base, head, early } = self;
         (forgotten, traces.summary(), count, base, head, early)
+    }
+
+    /// How many ids are remembered.
+    pub fn count(&self) -> u32 {
+        self.count
+    }
+
+    /// The traces that are greater than `last`, ascending.
+    pub fn traces_after(&self, last: Option<u64>) -> impl Iterator<Item = u64> {
+        self.traces.after(last)
+    }
+
+    /// Refuses the ids of another shard's traces too.
+    pub fn take_traces(&mut self, traces: Vec<u64>, now_ms: u64, rules: &Rules) {
+        self.traces.extend(traces, &mut self.forgotten, now_ms, rules);
+    }
+
+    pub fn remainder(&self) -> Remainder {
+        Remainder { forgotten: self.forgotten.clone(), early: self.early }
+    }
+
+    /// Refuses the ids of another shard's spans too, and takes its count of early ones.
+    pub fn take_remainder(&mut self, remainder: &Remainder, now_ms: u64) {
+        self.forgotten.absorb(&remainder.forgotten, now_ms);
+        self.early = remainder.early;
     }
 
     /// Counts an id that has just been admitted, if it is early.
@@ -224,13 +263,18 @@ pub(crate) struct Ids<'a, Turnovers> {
 }
 
 impl<'a, Turnovers: Iterator<Item = &'a Turnover> + Clone> Ids<'a, Turnovers> {
-    pub fn admission(&self, tally: &Tally, id: RequestId, now_ms: u64, rules: &Rules) -> Admission {
-        let is_remembered = self.since.clone().fold(self.settled.contains(id), |was, turnover| {
+    /// Whether an id is in the queue.
+    #[inline]
+    pub fn remembers(&self, id: RequestId) -> bool {
+        self.since.clone().fold(self.settled.contains(id), |was, turnover| {
             let Turnover { is_used, removed, requeued, .. } = turnover;
             (was || is_used.contains(&id))
                 && (removed.binary_search(&id).is_err() || requeued.contains(&id))
-        });
-        if is_remembered {
+        })
+    }
+
+    pub fn admission(&self, tally: &Tally, id: RequestId, now_ms: u64, rules: &Rules) -> Admission {
+        if self.remembers(id) {
             Admission::Used
         } else if tally.forgotten.contains(id) || tally.traces.contains(id) {
             Admission::Forgotten
@@ -255,6 +299,14 @@ impl<'a, Turnovers: Iterator<Item = &'a Turnover> + Clone> Ids<'a, Turnovers> {
         self.admission(tally, id, if is_let_in { id.time_ms() } else { now_ms }, rules)
     }
 
+    /// The queue, but for so many at its front.
+    pub fn after(&self, skipped: usize) -> impl Iterator<Item = RequestId> + use<'a, Turnovers> {
+        let removed = skipped + self.since.clone().map(|it| it.removed.len()).sum::<usize>();
+        let added = self.since.clone().flat_map(|it| it.used.iter().chain(&it.requeued));
+        let added = added.skip(removed.saturating_sub(self.settled.order.count()));
+        self.settled.order.after(removed).chain(added.copied())
+    }
+
     /// The front of the queue, beyond the ids that the rules keep. It ends before any id so young
     /// that a request dated like it could still be valid.
     ///
@@ -265,11 +317,7 @@ impl<'a, Turnovers: Iterator<Item = &'a Turnover> + Clone> Ids<'a, Turnovers> {
         now_ms: u64,
         rules: &Rules,
     ) -> impl Iterator<Item = RequestId> {
-        let removed: usize = self.since.clone().map(|turnover| turnover.removed.len()).sum();
-        let added = self.since.clone().flat_map(|it| it.used.iter().chain(&it.requeued));
-        let added = added.skip(removed.saturating_sub(self.settled.order.count()));
-        let queue = self.settled.order.after(removed).chain(added.copied());
-        let beyond = queue.take(tally.count.saturating_sub(rules.remembered_ids) as usize);
+        let beyond = self.after(0).take(tally.count.saturating_sub(rules.remembered_ids) as usize);
         let mut requeued = 0..MAX_REQUEUED;
         let is_held_up = tally.early.as_of(now_ms).count > 0 && tally.count > long_queue(rules);
         let can_move = move |&id: &RequestId| {

@@ -57,6 +57,18 @@ impl Spans {
         }
     }
 
+    /// Adds every date that `other` has.
+    pub fn absorb(&mut self, other: &Self, now_ms: u64) {
+        for &Span { least_ms, greatest_ms, .. } in &other.0 {
+            self.add(least_ms, now_ms);
+            self.add(greatest_ms, now_ms);
+            let at = self.0.partition_point(|span| span.greatest_ms < least_ms);
+            while self.0[at].greatest_ms < greatest_ms {
+                self.close(at);
+            }
+        }
+    }
+
     fn least_valuable_gap(&self, now_ms: u64) -> usize {
         let mut gaps: [usize; MAX_SPANS] = std::array::from_fn(|gap| gap);
         gaps.sort_by_key(|&gap| self.0[gap + 1].recency);

@@ -9,7 +9,7 @@
 //! A span has whole milliseconds, and refuses every id that its traces did, so none ever becomes fresh again.
 
 use std::{
-    mem,
+    iter, mem,
     sync::{Arc, OnceLock},
 };
 
@@ -70,7 +70,18 @@ impl Traces {
 
     /// Takes the ids that one block forgets, and leaves to `spans` what it has no room for.
     pub fn add(&mut self, ids: &[RequestId], spans: &mut Spans, now_ms: u64, rules: &Rules) {
-        self.loose.extend(ids.iter().map(|&id| trace_of(id)));
+        self.extend(ids.iter().map(|&id| trace_of(id)), spans, now_ms, rules);
+    }
+
+    /// The same, given their traces.
+    pub fn extend(
+        &mut self,
+        traces: impl IntoIterator<Item = u64>,
+        spans: &mut Spans,
+        now_ms: u64,
+        rules: &Rules,
+    ) {
+        self.loose.extend(traces);
         self.loose.sort();
         if self.loose.len() > MAX_LOOSE.min(room(rules) / 8) {
             let (loose, mut runs) = (mem::take(&mut self.loose), self.filed.runs.clone());
@@ -79,6 +90,17 @@ impl Traces {
             trim(&mut runs, room(rules), cover);
             self.filed = Arc::new(Filed { runs, digest: OnceLock::new() });
         }
+    }
+
+    /// Those that are greater than `last`, ascending.
+    pub fn after(&self, last: Option<u64>) -> impl Iterator<Item = u64> {
+        let runs = &self.filed.runs[last.map_or(0, |it| run_for(&self.filed.runs, it))..];
+        let mut filed = runs.iter().flat_map(|run| &run.traces).peekable();
+        let mut loose = self.loose.iter().peekable();
+        let merged = iter::from_fn(move || {
+            loose.next_if(|it| filed.peek().is_none_or(|other| it < other)).or_else(|| filed.next())
+        });
+        merged.copied().skip_while(move |&it| Some(it) <= last)
     }
 
     /// Commits to all of it. Only what is new is hashed.

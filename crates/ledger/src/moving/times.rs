@@ -52,14 +52,12 @@ impl Books {
     }
 
     /// The times of a slot whose cooperative has left, given the block that has executed the move.
-    #[expect(dead_code, reason = "the handover will use it")]
     pub fn times_of(&self, slot: usize, last: &Header) -> Times {
         let day = self.cooperatives[slot].added.clock.day.unwrap_or(self.return_window.day());
         Times { steady_ms: self.own_witnessed_ms(slot), day, booked_ms: last.booked_ms() }
     }
 
     /// Begins to serve a cooperative that has been installed, and tells every shard.
-    #[expect(dead_code, reason = "the handover will use it")]
     pub fn arrived(&mut self, network: &Network, shard: ShardId, id: CooperativeId, times: Times) {
         let slot = network.slot(shard, id).expect("it has moved here");
         let offset_ms = times.steady_ms.wrapping_sub(self.steady_clock().now_ms()).cast_signed();

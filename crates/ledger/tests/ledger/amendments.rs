@@ -2,84 +2,20 @@
 
 use std::sync::Arc;
 
-use rand::SeedableRng;
-use rand_chacha::ChaCha8Rng;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    Amendment, AmendmentError, Amount, Change, Charter, CooperativeId, Council, Enactment,
-    Endorsement, Fence, Founder, Inputs, InvalidInputs, Limits, LiveNetwork, Motion, Network,
-    ProofError, Rekey, RekeyError, SecretKey, ShardId, Signed, Stamp, Step, encode,
+    Amendment, AmendmentError, Change, CooperativeId, Enactment, Endorsement, Fence, InvalidInputs,
+    LiveNetwork, Motion, Network, ProofError, Rekey, RekeyError, ShardId, Signed, Stamp, Step,
+    encode,
 };
 
-use crate::harness::{World, rng, with_standing_votes};
+pub use crate::harness::council::{chartered, chartered_in, key, step};
+use crate::harness::{World, council::LIMITS, rng};
 
-const LIMITS: Limits = Limits { accounts: 20, records: 10, issued: Amount(1_000) };
 const ALL: &[u16] = &[0, 1, 2];
 const ONE: CooperativeId = CooperativeId(1);
 
-/// Keys 0 to 3 are the council's.
-pub fn key(number: u64) -> SecretKey {
-    SecretKey::generate(&mut ChaCha8Rng::seed_from_u64(100 + number))
-}
-
-/// The usual world, with standing votes and a council of four.
-pub fn chartered() -> World {
-    chartered_in(tallyport_protocol::format::NEWEST)
-}
-
-/// The same, for a network that begins in this format.
-pub fn chartered_in(format: u32) -> World {
-    World::with(|manifest| {
-        with_standing_votes(manifest);
-        let founder = |number| Founder { recovery: key(number).public(), limits: LIMITS };
-        *manifest = manifest.clone().in_format(format).with_charter(Charter {
-            plan: None,
-            council: Council::new((0..4).map(|it| key(it).public()).collect()),
-            agent: None,
-            currency: None,
-            cooperatives: (10..16).map(founder).collect(),
-        });
-    })
-}
-
-pub fn step(signed: &Arc<Signed<Amendment>>) -> Step {
-    Step::Amendment { signed: signed.clone(), executed_by: None }
-}
-
 impl World {
-    pub fn passed<T: Motion>(&self, motion: T) -> Signed<T> {
-        Signed::by(motion, &self.network, &[0, 1, 2].map(key)).unwrap()
-    }
-
-    pub fn amendment(&self, round: u32, change: Change) -> Arc<Signed<Amendment>> {
-        self.passed(Amendment::after(&self.network, round, vec![change])).into()
-    }
-
-    /// Adds a final block with only this step, if that verifies.
-    pub fn try_step(&mut self, shard: u16, step: Step) -> Result<(), InvalidInputs> {
-        let inputs = Inputs { amendment: Some(step.into()), ..Inputs::default() };
-        let state = self.ledgers[usize::from(shard)].settled();
-        let verified = inputs.verify(state.next_network(), ShardId(shard), &[], &mut rng())?;
-        self.finalize(state.execute(state.header().view + 1, self.now_ms, verified));
-        Ok(())
-    }
-
-    /// Has these shards execute a new amendment, and gives it to the world's verifiers.
-    pub fn amend(&mut self, shards: &[u16], change: Change) -> &mut Self {
-        let signed = self.amendment(0, change);
-        self.network = Arc::new(self.network.amended(signed).unwrap());
-        self.catch_up(shards)
-    }
-
-    /// Has these shards execute the latest amendment, and make a block in its epoch.
-    pub fn catch_up(&mut self, shards: &[u16]) -> &mut Self {
-        for &shard in shards {
-            self.try_step(shard, step(self.network.amendment().unwrap())).unwrap();
-            self.play(&format!("block {shard}"));
-        }
-        self
-    }
-
     /// Admits cooperative 6 to shard 1.
     fn admit(&mut self, shards: &[u16]) -> &mut Self {
         self.keys.cooperatives.push(key(20));

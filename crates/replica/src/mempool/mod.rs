@@ -116,6 +116,7 @@ impl Mempool {
             || self.previews.any(parent, time_ms, now)
             || self.steps.has_work(parent, time_ms)
             || parent.has_reservations_to_time(time_ms)
+            || parent.is_copy_due()
     }
 
     /// Chooses the inputs of a child of `parent`. Returns the frames that wait for a turn in a stream.

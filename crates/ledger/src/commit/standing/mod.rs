@@ -91,13 +91,11 @@ impl Standing {
     }
 
     /// What is on offer of a resident.
-    #[expect(dead_code, reason = "the handover will use it")]
-    pub fn offer_of(&self, cooperative: CooperativeId) -> Arc<Cover> {
-        self.offer.of(cooperative).expect("each resident has an offer").clone()
+    pub fn offer_of(&self, cooperative: CooperativeId) -> Option<Arc<Cover>> {
+        self.offer.of(cooperative).cloned()
     }
 
     /// Goes on with the offer of a cooperative that has moved here.
-    #[expect(dead_code, reason = "the handover will use it")]
     pub fn adopt(&mut self, cover: Arc<Cover>) {
         self.offer.replace(cover);
     }

@@ -8,14 +8,18 @@ use std::sync::{Arc, LazyLock};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    AccountId, BalanceProof, Block, BlockDecisions, Certified, CooperativeId, CountProof,
+    AccountId, BalanceProof, Block, BlockDecisions, Certified, Change, CooperativeId, CountProof,
     DecisionProof, Evidence, ExtractProof, Finality, Frame, Manifest, Network, OnceKey, OnceName,
     OnceRange, OnceTable, OpeningBalances, Receipt, ReplicaId, Request, RequestId, SecretKey,
     ShardId, SignatureBatch, SignedRequest, Slice, decode, encode,
     wire::{ToClient, ToReplica},
 };
 
-use crate::harness::{World, manifest, rng, with_standing_votes};
+use crate::harness::{
+    World,
+    council::{LIMITS, step, with_charter},
+    manifest, rng,
+};
 
 /// Takes any bytes, and says whether they were accepted.
 pub type Target = fn(&[u8]) -> bool;
@@ -35,9 +39,9 @@ pub const ALL_KEYS: OnceRange = OnceRange {
 pub static WORLD: LazyLock<World> = LazyLock::new(|| {
     let mut world = World::with(|manifest| {
         manifest.rules.remembered_ids = 2;
-        with_standing_votes(manifest);
+        with_charter(manifest, LIMITS);
     });
-    world.play(
+    world.copy(4, VICTIM.0).play(
         "
         send paid 0:0=5 1:0=5 -> 2:0=10
         send failed 0:0=5 -> 1:10=5
@@ -69,8 +73,14 @@ pub static WORLD: LazyLock<World> = LazyLock::new(|| {
         sign unsent 0:4=10 1:4=10 -> 2:4=15 3:4=5
         once unsent wages line 1 under keyed of payrolls
         sign closes close 0:30
+        send - freeze 4:8
         ",
     );
+    world
+        .try_step(1, step(&world.amendment(0, Change::Move { cooperative: CooperativeId(4) })))
+        .unwrap();
+    let proof = world.ledgers[1].prove_books(&world.tip(ShardId(1)).certificate);
+    world.network = world.network.proved_by(proof).into();
     world
 });
 

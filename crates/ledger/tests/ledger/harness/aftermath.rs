@@ -41,18 +41,19 @@ impl World {
     /// Verifies the receipt of every decision, and returns the requests that committed.
     fn committed(&self) -> Vec<&Request> {
         let bodies = BTreeMap::from_iter(self.submitted.iter().map(|r| (self.digest(r), r)));
-        let mut committed = Vec::new();
+        let (mut committed, mut at_home) = (Vec::new(), BTreeSet::new());
         for shard in self.network.shards() {
             let mut decided = BTreeSet::new();
             for decision in self.decisions(shard) {
                 assert!(decided.insert(decision.key), "shard {shard} decided an id twice");
                 assert_eq!(Some(decision.outcome), self.outcome(decision.key), "shards disagree");
-                if self.home(decision.key) == shard {
-                    let request = bodies[&decision.request];
-                    let proved = self.receipt(request).verify(&self.network, &mut rng());
-                    assert_eq!(proved.unwrap(), decision.outcome);
-                    committed.extend((decision.outcome == Outcome::Committed).then_some(request));
-                }
+            }
+            for decision in self.own_decisions(shard) {
+                assert!(at_home.insert(decision.key), "two homes decided one id");
+                let request = bodies[&decision.request];
+                let proved = self.receipt(request).verify(&self.network, &mut rng());
+                assert_eq!(proved.unwrap(), decision.outcome);
+                committed.extend((decision.outcome == Outcome::Committed).then_some(request));
             }
         }
         committed

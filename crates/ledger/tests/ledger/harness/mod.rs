@@ -5,6 +5,7 @@
 //! shard `c mod 3`, and its members 0 to 9 have 100 each.
 
 mod aftermath;
+pub mod council;
 mod feeds;
 mod script;
 
@@ -322,7 +323,19 @@ impl World {
 
     /// Home's decision on an id.
     pub fn outcome(&self, key: RequestKey) -> Option<Outcome> {
-        self.decisions(self.home(key)).find(|decision| decision.key == key).map(|d| d.outcome)
+        let homes = self.network.stays(key.submitter).iter();
+        homes
+            .flat_map(|it| self.own_decisions(it.shard))
+            .find(|decision| decision.key == key)
+            .map(|d| d.outcome)
+    }
+
+    /// The decisions that a shard has made as home.
+    pub fn own_decisions(&self, shard: ShardId) -> impl Iterator<Item = &Decision> {
+        self.history[shard.index()].iter().flat_map(move |block| {
+            let then = self.network.at(block.finality.header().epoch()).unwrap_or(&self.network);
+            block.decisions.iter().filter(move |it| then.shard_of(it.key.submitter) == Some(shard))
+        })
     }
 
     /// A request with the proof of every shard that has recorded a decision on its id.
