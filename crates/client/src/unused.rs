@@ -17,6 +17,11 @@ const LAG_PAUSE: Duration = Duration::from_millis(100);
 /// How often one that has not said yes is asked. It may have been away, or not yet voting.
 const ROUND: Duration = Duration::from_secs(2);
 
+/// An id that is older than this is rarely unused. Its lookup asks one replica, and has a head start on the
+/// question whether it is unused, which goes to all seven.
+const OLD_MS: u64 = 3_000;
+const HEAD_START: Duration = Duration::from_millis(100);
+
 /// Ends a lookup when its caller is answered, or leaves. No replica answers that of an unused id, so it
 /// would be repeated until its deadline.
 struct Search<'a>(&'a Client, RequestKey);
@@ -36,10 +41,17 @@ impl Client {
     /// Like [`Self::find`], and each of that quorum must have got as far as this height.
     pub async fn find_as_of(&self, key: RequestKey, height: u64) -> Result<Option<Decided>, Error> {
         let _search = Search(self, key);
+        let is_unused = async {
+            let clock = &self.shared.clock;
+            if key.id.time_ms().saturating_add(OLD_MS) < clock.unix_ms() {
+                clock.sleep_until(clock.elapsed() + HEAD_START).await;
+            }
+            self.is_unused_as_of(key, height).await
+        };
         tokio::select! {
             biased;
             found = self.lookup(key) => found.map(Some),
-            true = self.is_unused_as_of(key, height) => Ok(None),
+            true = is_unused => Ok(None),
         }
     }
 

@@ -191,14 +191,16 @@ impl<T: Send + Sync + 'static> Slot<T> {
 }
 
 fn open_database(path: &Path, keeping: Keeping) -> Result<SingleWriterTxDatabase, Error> {
-    let builder =
-        SingleWriterTxDatabase::builder(path).worker_threads(2).max_cached_files(Some(OPEN_FILES));
+    let builder = SingleWriterTxDatabase::builder(path).max_cached_files(Some(OPEN_FILES));
     let builder = match keeping {
-        // Compression would hide how long a write is.
+        // Compression would hide how long a write is. A lone worker can wait for ever for room in its
+        // own queue, if a thousand groups are written while it compacts.
         Keeping::Durable => builder
+            .worker_threads(2)
             .max_journaling_size(PADDED_JOURNAL_BYTES)
             .journal_compression(CompressionType::None),
-        Keeping::Unsynced => builder.max_journaling_size(JOURNAL_BYTES),
+        // This store writes few groups, and compacts for seconds. A second worker would spin meanwhile.
+        Keeping::Unsynced => builder.worker_threads(1).max_journaling_size(JOURNAL_BYTES),
     };
     builder.open().map_err(|error| match error {
         fjall::Error::Locked => Error::Locked(path.to_owned()),

@@ -127,6 +127,14 @@ pub enum Detail {
     Blocks(Digest),
 }
 
+impl Detail {
+    /// Adds a block to one segment's chain, given the roots over its decisions and its entries.
+    pub fn extend(&mut self, height: u64, time_ms: u64, decisions: Digest, entries: Digest) {
+        let chain = if let Self::Blocks(chain) = *self { chain } else { Digest::ZERO };
+        *self = Self::Blocks(BLOCKS.hash(&(chain, height, time_ms, decisions, entries)));
+    }
+}
+
 /// What the catalog is told of a block.
 #[derive(Clone, Copy)]
 pub struct Filed<'a> {
@@ -193,8 +201,7 @@ impl Summary {
     pub fn add(&mut self, network: &Network, shard: ShardId, block: Filed<'_>) {
         let Filed { height, time_ms, root, decisions, extracts, entries, .. } = block;
         if let Some(entries) = entries {
-            let chain = if let Detail::Blocks(chain) = self.detail { chain } else { Digest::ZERO };
-            self.detail = Detail::Blocks(BLOCKS.hash(&(chain, height, time_ms, root, entries)));
+            self.detail.extend(height, time_ms, root, entries);
         }
         self.decisions.end += decisions.len() as u64;
         self.dates = self.dates.with(time_ms);

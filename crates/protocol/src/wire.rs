@@ -127,6 +127,13 @@ impl ToReplica {
             .any(|kind| with_encoding(&kind(Vec::new()), |empty| empty.first() == encoded.first()))
     }
 
+    /// Whether a message is a read, without decoding it. The questions with which a payer asks after a late
+    /// decision are not.
+    pub fn is_read(encoded: &[u8]) -> bool {
+        // The tags of `Read`, `Entries`, `AttestAbsence`, `List` and `OnceKeys`.
+        matches!(encoded.first(), Some(2 | 5 | 12 | 21 | 24))
+    }
+
     /// Decodes a client's frame. It has at most [`MAX_ITEMS`] items, so it needs little spare room.
     pub fn from_frame(frame: &[u8]) -> Result<Self, DecodeError> {
         decode_within(frame, 2 * frame.len() + 2 * MAX_ITEMS * size_of::<(Frame, Item)>())

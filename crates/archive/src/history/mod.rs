@@ -18,7 +18,7 @@
 //! | [`scrub`], [`roll_call`] | Reading the whole archive, slowly, and listing it, to find what it has lost |
 //! | [`sources`], [`walk`] | Finding a segment by the catalog, and reading it from the nearest place |
 //! | [`roster`], [`bookmarks`] | Not reading or proving one segment again and again |
-//! | [`lookup`], [`entries`] | Answering clients |
+//! | [`lookup`], [`search`], [`entries`] | Answering clients |
 //!
 //! **Kept.** A block that was recorded before a [sync](History::sync) is durable on this disk until
 //! its whole segment has been read back from the store and found true. It is read back once more just
@@ -44,6 +44,7 @@ mod review;
 mod roll_call;
 mod roster;
 mod scrub;
+mod search;
 mod sources;
 mod unended;
 mod upload;

@@ -16,7 +16,6 @@
 //! a first segment that is old enough to be pruned is fetched only once all others are here.
 
 use std::{
-    collections::BTreeSet,
     convert::Infallible,
     iter, mem,
     ops::Range,
@@ -515,8 +514,7 @@ impl History {
         let (summary, reach) = self.segment_for_peer(catalog, first).await?;
         let mut blocks = self.select_in_memory(&summary, |own, _| own.contains(&first)).blocks;
         if blocks.is_empty() {
-            // This keeps the block for the next piece.
-            blocks = self.select_numbered(&summary, reach, BTreeSet::from([first])).await.blocks;
+            blocks = self.block_with(&summary, reach, first).await.into_iter().collect();
         }
         Some(Box::new(Piece::of(&blocks.first()?.contents, sent)))
     }

@@ -1,61 +1,39 @@
-//! What is remembered of a segment that has been read: which ids it has, and that it is true.
+//! What is remembered of a segment of the store that has been proved to lack an id: which ids it has.
 //!
-//! The catalog has only the span of a segment's ids. Keys that were old when they were sent stretch
-//! the spans until they overlap, and every lookup would then read and prove the same segments again.
-//! A roster takes eight bytes for each id, so many more fit in memory than segments do.
+//! That proof hashes all of the segment's decisions. Keys that were old when they were sent stretch the catalog's
+//! spans until they overlap, and every lookup would then read and prove the same segments again.
+//! A roster takes four bytes for each id, so many more fit in memory than segments do.
 
 use std::{
     collections::{BTreeMap, VecDeque},
     sync::Arc,
 };
 
-use tallyport_protocol::{Digest, Domain, Network, RequestKey};
-
-use crate::Segment;
-
-const SEGMENT: Domain = Domain::new("tallyport segment bytes");
+use tallyport_protocol::RequestKey;
 
 /// How many ids the rosters have in all.
-const KEPT_IDS: usize = 1 << 20;
+const KEPT_IDS: usize = 2 << 20;
 
 /// A roster counts as at least this many, which bounds the number of rosters too.
-const LEAST_IDS: usize = 256;
+const LEAST_IDS: usize = 512;
 
-/// The ids of one segment that is known to be true.
-pub struct Roster {
-    digest: Digest,
-    first_decision: u64,
-    /// Each id's fingerprint and its place among the segment's decisions, ascending.
-    ids: Vec<(u32, u32)>,
-}
+/// The fingerprints of all of one segment's ids, ascending.
+pub struct Roster(Vec<u32>);
 
 impl Roster {
-    /// `None` if the segment is malformed.
-    pub fn of(network: &Network, segment: &Segment) -> Option<Self> {
-        let blocks = segment.blocks(network, |_, _| true).ok()?;
-        let decisions = blocks.iter().flat_map(|block| &block.decisions);
-        let mut ids = Vec::from_iter(decisions.map(|it| fingerprint(it.key)).zip(0..));
-        ids.sort_unstable();
-        ids.shrink_to_fit();
-        let first_decision = segment.head().decisions.start;
-        Some(Self { digest: digest(segment), first_decision, ids })
+    pub fn of(keys: &[RequestKey]) -> Self {
+        let mut prints = Vec::from_iter(keys.iter().copied().map(fingerprint));
+        prints.sort_unstable();
+        Self(prints)
     }
 
-    /// Whether it was made from these very bytes.
-    pub fn is_of(&self, segment: &Segment) -> bool {
-        self.digest == digest(segment)
-    }
-
-    /// The numbers of the decisions that could be on this id. A false match costs only a read.
-    pub fn candidates(&self, key: RequestKey) -> impl Iterator<Item = u64> {
-        let wanted = fingerprint(key);
-        let later = &self.ids[self.ids.partition_point(|&(print, _)| print < wanted)..];
-        let matching = later.iter().take_while(move |&&(print, _)| print == wanted);
-        matching.map(|&(_, place)| self.first_decision + u64::from(place))
+    /// Whether the segment could have this id. A false match costs only a read.
+    pub fn may_have(&self, key: RequestKey) -> bool {
+        self.0.binary_search(&fingerprint(key)).is_ok()
     }
 
     fn weight(&self) -> usize {
-        self.ids.len().max(LEAST_IDS)
+        self.0.len().max(LEAST_IDS)
     }
 }
 
@@ -90,8 +68,4 @@ impl Rosters {
 
 fn fingerprint(key: RequestKey) -> u32 {
     crc32fast::hash(&key.id.0) ^ key.submitter.0
-}
-
-fn digest(segment: &Segment) -> Digest {
-    SEGMENT.hash(&&segment.bytes()[..])
 }

@@ -2,11 +2,7 @@
 //!
 //! Whatever is found damaged on the way is noted for repair, and so is a file that keeps failing to be read.
 
-use std::{
-    collections::{BTreeSet, VecDeque},
-    ops::Range,
-    sync::Arc,
-};
+use std::{collections::VecDeque, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
@@ -18,11 +14,7 @@ use tallyport_protocol::{
 use tallyport_store::StoreError;
 
 use super::{
-    History,
-    holdings::File,
-    loose::Block,
-    roster::{Roster, Rosters},
-    writer::file_name,
+    History, holdings::File, loose::Block, roster::Rosters, search::Searched, writer::file_name,
 };
 use crate::{
     ArchiveError, Flaw, Segment, StoreFailure,
@@ -34,9 +26,6 @@ const CACHED_SEGMENTS: usize = 8;
 
 /// A segment is of unusual length if it has this much beyond twice `[rules]` `segment_bytes`.
 const USUAL_SPARE_BYTES: u64 = 2 << 20;
-
-/// How many searched blocks do, and how many decisions and entries they may have together.
-const CACHED_BLOCKS: (usize, usize) = (256, 16_384);
 
 /// How many indexes do. Ten years are six deep.
 const CACHED_INDEXES: usize = 64;
@@ -64,29 +53,10 @@ impl Reach {
 pub struct Caches {
     segments: VecDeque<(u64, Segment)>,
     indexes: VecDeque<(Digest, Arc<Index>)>,
-    rosters: Rosters,
-    /// Putting a block together costs hundreds of times as much as one more proof from it.
-    blocks: VecDeque<Arc<Block>>,
-}
-
-impl Caches {
-    /// The blocks with any of these decisions, which are then wanted no more.
-    fn recall_blocks(&self, numbers: &mut BTreeSet<u64>) -> Vec<Arc<Block>> {
-        let mut takes_any =
-            |block: &Block| numbers.extract_if(block.contents.numbers(), |_| true).count() > 0;
-        self.blocks.iter().filter(|block| takes_any(block)).cloned().collect()
-    }
-
-    /// The newest stays, however large it is.
-    fn remember_blocks(&mut self, blocks: &[Arc<Block>]) {
-        blocks.iter().for_each(|block| self.blocks.push_front(block.clone()));
-        let mut weight = 0;
-        let fitting = self.blocks.iter().take(CACHED_BLOCKS.0).take_while(|block| {
-            weight += block.weight();
-            weight <= CACHED_BLOCKS.1
-        });
-        self.blocks.truncate(fitting.count().max(1));
-    }
+    pub rosters: Rosters,
+    pub searched: Searched,
+    /// The block of which a peer has last asked for a piece.
+    block: Option<Arc<Block>>,
 }
 
 fn recall<K: PartialEq, V: Clone>(cache: &mut VecDeque<(K, V)>, key: K) -> Option<V> {
@@ -123,24 +93,21 @@ impl History {
         Selection { blocks: blocks.into_iter().map(Block::new).collect(), is_complete: true }
     }
 
-    /// The blocks of one segment that have the decisions with these numbers.
-    pub(super) async fn select_numbered(
+    /// The block that has the decision with this number. It is put together only once for all its pieces.
+    pub(super) async fn block_with(
         &self,
         summary: &Summary,
         reach: Reach,
-        mut numbers: BTreeSet<u64>,
-    ) -> Selection {
-        let mut blocks = self.0.caches.lock().recall_blocks(&mut numbers);
-        let mut is_complete = true;
-        if !numbers.is_empty() {
-            let is_wanted = |its: Range<u64>, _| numbers.range(its).next().is_some();
-            let read = self.select(summary, reach, is_wanted).await;
-            self.0.caches.lock().remember_blocks(&read.blocks);
-            blocks.extend(read.blocks);
-            is_complete = read.is_complete;
+        number: u64,
+    ) -> Option<Arc<Block>> {
+        let last = self.0.caches.lock().block.clone();
+        if last.as_ref().is_some_and(|block| block.contents.numbers().contains(&number)) {
+            return last;
         }
-        blocks.sort_by_key(|block| block.contents.numbers().start);
-        Selection { blocks, is_complete }
+        let block =
+            self.select(summary, reach, |its, _| its.contains(&number)).await.blocks.pop()?;
+        self.0.caches.lock().block = Some(block.clone());
+        Some(block)
     }
 
     pub(super) fn select_in_memory(
@@ -242,7 +209,7 @@ impl History {
         }
     }
 
-    fn usual_bytes(&self) -> u64 {
+    pub(super) fn usual_bytes(&self) -> u64 {
         2 * u64::from(self.network().rules().segment_bytes) + USUAL_SPARE_BYTES
     }
 
@@ -252,38 +219,8 @@ impl History {
         &self,
         summary: &Summary,
     ) -> Result<(Segment, Vec<Index>), ArchiveError> {
-        self.prove(summary, self.get(summary.last_segment()).await?)
-    }
-
-    /// The same without the indexes, which needs no proof if these bytes have had one.
-    async fn fetch_again(&self, summary: &Summary) -> Result<Segment, ArchiveError> {
-        let segment = self.get(summary.last_segment()).await?;
-        if self.roster(summary).is_some_and(|roster| roster.is_of(&segment)) {
-            return Ok(segment);
-        }
-        let (segment, _) = self.prove(summary, segment)?;
-        self.enrol(&segment);
-        Ok(segment)
-    }
-
-    /// The roster of one segment, if that has been read lately.
-    pub(super) fn roster(&self, summary: &Summary) -> Option<Arc<Roster>> {
-        self.0.caches.lock().rosters.get(summary.last_segment())
-    }
-
-    /// Makes the roster of a segment that is known to be true.
-    fn enrol(&self, segment: &Segment) {
-        if let Some(roster) = Roster::of(self.network(), segment) {
-            self.0.caches.lock().rosters.insert(segment.head().number, roster);
-        }
-    }
-
-    fn prove(
-        &self,
-        summary: &Summary,
-        segment: Segment,
-    ) -> Result<(Segment, Vec<Index>), ArchiveError> {
         let number = summary.last_segment();
+        let segment = self.get(number).await?;
         if segment.head().decisions != summary.decisions {
             return Err(ArchiveError::Spoiled(number, Flaw::Incomplete));
         }
@@ -306,14 +243,11 @@ impl History {
         let file = self.holdings().file(number);
         let segment = match async { self.read_file(file?).await }.await {
             None if reach == Reach::Store => {
-                let fetched = self.fetch_again(summary).await;
-                fetched.inspect_err(|error| self.lose_if_archived(number, error)).ok()?
+                let fetched = self.fetch(summary).await;
+                fetched.inspect_err(|error| self.lose_if_archived(number, error)).ok()?.0
             }
             local => local?,
         };
-        if self.roster(summary).is_none() {
-            self.enrol(&segment);
-        }
         let is_usual = |it: &Segment| it.bytes().len() as u64 <= self.usual_bytes();
         let cached = &mut self.0.caches.lock().segments;
         cached.retain(|(_, other)| is_usual(other) || is_usual(&segment));

@@ -76,6 +76,31 @@ impl BlockProof {
         if is_true { Ok(()) } else { Err(ProofError::Path.into()) }
     }
 
+    /// The block with only its decisions, and its requests in no order, from the cooperatives' shares of it.
+    pub fn decisions(
+        &self,
+        network: &Network,
+        shares: &[Share<'_>],
+    ) -> Result<BlockDecisions, Flaw> {
+        let count = self.decisions as usize;
+        let (mut decisions, mut requests) = (vec![None; count], Vec::with_capacity(count));
+        for share in shares {
+            share.each_record(network, |record| {
+                let slot = decisions.get_mut(record.position as usize).ok_or(Flaw::Malformed)?;
+                requests.extend(record.signed);
+                let agrees = slot.replace(record.decision).is_none_or(|it| it == record.decision);
+                if agrees { Ok(()) } else { Err(Flaw::Malformed) }
+            })?;
+        }
+        Ok(BlockDecisions {
+            finality: self.finality.clone(),
+            decisions: decisions.into_iter().collect::<Option<_>>().ok_or(Flaw::Incomplete)?,
+            requests,
+            frames: Vec::new(),
+            entries: BlockEntries::empty(self.roots, self.salt),
+        })
+    }
+
     /// Puts a block together again from the cooperatives' shares of it.
     pub fn assemble(self, network: &Network, shares: &[Share<'_>]) -> Result<BlockDecisions, Flaw> {
         let Self { finality, roots, leaves, salt, decisions: count, .. } = self;

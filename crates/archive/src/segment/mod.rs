@@ -28,6 +28,7 @@ mod compact;
 mod frames;
 mod head;
 mod record;
+mod search;
 mod share;
 
 use std::{borrow::Borrow, collections::BTreeMap, ops::Range};

@@ -21,7 +21,7 @@ use super::{
 };
 
 /// How many records are read together, which is quicker for hashing their requests.
-const AT_ONCE: usize = 128;
+const AT_ONCE: usize = 64;
 
 /// A decision, with all that one cooperative has to do with it.
 pub struct Record {
@@ -50,7 +50,7 @@ impl Record {
         cooperative: CooperativeId,
         reader: &mut Reader<'_>,
     ) -> Result<Vec<Self>, Flaw> {
-        let mut records = Vec::new();
+        let mut records = Vec::with_capacity(AT_ONCE);
         while !reader.is_done() && records.len() < AT_ONCE {
             records.push(Self::read(format, cooperative, reader)?);
         }

@@ -14,7 +14,7 @@ use std::{collections::BTreeMap, iter, ops::Range};
 
 use tallyport_protocol::{
     BlockDecisions, Extract, ExtractProof, KeptFrame, Memo, Movement, Network, PackedExtract,
-    Series, SignedRequest,
+    RequestId, Series, SignedRequest,
 };
 
 use super::{
@@ -128,6 +128,11 @@ impl<'a> Share<'a> {
     /// The length of its records.
     pub fn bytes(&self) -> usize {
         self.records.0.len()
+    }
+
+    /// Whether it may have a record with this id. It has none if not.
+    pub fn may_have(&self, id: RequestId) -> bool {
+        memchr::memmem::find(self.records.0, &id.0).is_some()
     }
 
     /// Hands over its records, of which few are in memory at a time. Each is of a later decision than

@@ -4,10 +4,12 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use futures::future::join_all;
 use tallyport_archive::Segment;
-use tallyport_protocol::{Action, BlockDecisions, CooperativeId, Few, encode};
+use tallyport_protocol::{
+    Action, BlockDecisions, Certified, CooperativeId, Few, Finality, Header, RequestKey, encode,
+};
 use tokio::{runtime, time::Instant};
 
-use crate::rig::Rig;
+use crate::{books::Books, rig::Rig};
 
 /// The first segment, with its first block changed.
 fn forge(rig: &Rig, change: impl Fn(&mut BlockDecisions)) -> Segment {
@@ -75,4 +77,50 @@ async fn a_copy_is_searched_for_no_more_indexes_than_a_segment_can_carry() {
     let padded = [vec![0; 2 << 20], encode(&index)].concat();
     archive.store().put(&name, padded.into()).await.unwrap();
     assert_eq!(search().await, None);
+}
+
+/// Gives a block's first request another id, and returns the true one.
+fn rename_first_request(block: &mut BlockDecisions) -> RequestKey {
+    let key = block.requests[0].request.key;
+    let decision = block.decisions.iter_mut().find(|it| it.key == key).unwrap();
+    decision.key.id.0[15] ^= 1;
+    block.requests[0].request.key = decision.key;
+    key
+}
+
+/// One segment of many blocks, which only the store has.
+async fn archived() -> Rig {
+    let mut books = Books::new(64 << 10);
+    books.fill(4, 12);
+    Rig::of(books).run(0..1).await
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lookup_proves_only_the_block_that_has_its_id_but_all_before_it_calls_an_id_absent() {
+    let rig = archived().await;
+    let mut blocks = rig.books.blocks_of(0);
+    let (hidden, sound) = (rename_first_request(&mut blocks[0]), blocks[2].decisions[0]);
+    rig.archive(0).put(&rig.books.build(0, &blocks)).await.unwrap();
+    assert_eq!(rig.look_up(0, sound.key).await.found[0].1[0].decision, sound);
+    assert_eq!(rig.look_up(0, hidden).await.unsearched, [hidden]);
+    let made_up = blocks[0].requests[0].request.key;
+    assert_eq!(rig.look_up(0, made_up).await.unsearched, [made_up]);
+}
+
+/// As retired keys could make it.
+#[tokio::test(start_paused = true)]
+async fn a_certified_block_that_the_catalog_does_not_have_is_not_served() {
+    let rig = archived().await;
+    let mut blocks = rig.books.blocks_of(0);
+    let block = &mut blocks[0];
+    rename_first_request(block);
+    let request = &block.requests[0].request;
+    let decision = block.decisions.iter_mut().find(|it| it.key == request.key).unwrap();
+    decision.request = request.digest(&rig.books.network);
+    let (made_up, decisions) = (request.key, block.tree().root());
+    let header = Header { decisions, ..block.finality.header().clone() };
+    let certified = Certified { certificate: rig.books.certify(&header, 0), header };
+    block.finality = Finality { ancestors: Vec::new(), certified };
+    rig.archive(0).put(&rig.books.build(0, &blocks)).await.unwrap();
+    assert_eq!(rig.look_up(0, made_up).await.unsearched, [made_up]);
 }

@@ -116,7 +116,7 @@ struct Relayed {
 }
 
 impl Wait {
-    /// Begins a wait, and follows its home. A lookup is sent at once.
+    /// Begins a wait, and follows its home.
     pub fn begin(
         now: Moment,
         (call, key, home): (Call, RequestKey, ShardId),
@@ -144,16 +144,29 @@ impl Wait {
             relayed: None,
         });
         if wait.is_lookup() {
-            for replica in routes.followed(home).into_iter().flatten() {
-                wait.talk(home).asked.insert(replica);
-                routes.outbox.lookup(replica, key);
-            }
             wait.sleep_until(now + overdue_after(routes.timing()));
         } else {
             let late = now + Duration::from_millis(routes.timing().decision_delay_ms());
             wait.due = (late + routes.leeway(home, SLOW_BLOCKS)).min(wait.deadline);
         }
         wait
+    }
+
+    /// Sends a lookup to the followed replicas. But an old id costs a read of history, so when there are `many`
+    /// lookups each replica takes its part of those, and is given longer. Asking others soon would multiply the work.
+    pub fn look_up(&mut self, now: Moment, many: bool, routes: &mut Routes) {
+        let (home, id_ms) = (self.home, self.key.id.time_ms());
+        let is_old = Duration::from_millis(routes.date_ms(now).saturating_sub(id_ms)) > RECENT;
+        let reader = (many && is_old).then(|| routes.reader_of(now, home, id_ms / 1_000)).flatten();
+        for replica in
+            reader.map_or(routes.followed(home), |it| [Some(it), None]).into_iter().flatten()
+        {
+            self.talk(home).asked.insert(replica);
+            routes.outbox.lookup(replica, self.key);
+        }
+        if reader.is_some() {
+            self.sleep_until(self.due.max(now + LONGEST_INTERVAL));
+        }
     }
 
     pub fn is_lookup(&self) -> bool {

@@ -28,6 +28,9 @@ use crate::{Error, answers::Evidence, clock::Moment};
 /// The most lookups by id at one time.
 const MAX_LOOKUPS: usize = 65_536;
 
+/// From so many on, those of old ids are [spread](Routes::reader_of) over the replicas.
+const MANY_LOOKUPS: usize = 2;
+
 pub struct Waits {
     network: LiveNetwork,
     waits: SlotMap<DefaultKey, Slot>,
@@ -92,6 +95,11 @@ impl Waits {
 
     pub fn has_room_for_a_lookup(&self) -> bool {
         self.lookups < MAX_LOOKUPS
+    }
+
+    /// Whether so many lookups are open that one replica should not have them all.
+    pub fn has_many_lookups(&self) -> bool {
+        self.lookups >= MANY_LOOKUPS
     }
 
     pub fn is_empty(&self) -> bool {
@@ -241,7 +249,7 @@ impl Waits {
             && due <= now
         {
             let wait = &mut self.waits[id.1].wait;
-            if wait.deadline <= now {
+            if wait.deadline <= now || wait.is_dropped_lookup() {
                 self.leftovers.keep(id.0, &wait.proofs);
                 self.remove(id).end();
                 continue;

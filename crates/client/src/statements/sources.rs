@@ -1,17 +1,15 @@
 //! Where a statement's entries come from: the caller's copies, or else the network.
 
 use std::{
-    pin::pin,
     sync::{Mutex, MutexGuard},
     time::Duration,
 };
 
 use futures::future::try_join_all;
 use tallyport_protocol::{Entry, REPLICAS, ReplicaId, Series, ShardId, wire::MAX_EXTRACTS};
-use tokio::sync::Semaphore;
 
 use super::{Shelf, turns::Turns};
-use crate::{Client, Error, clock::Moment};
+use crate::{Client, Error, Ration, clock::Moment};
 
 /// How many single entries are remembered from earlier searches. They take about 4 MB.
 const REMEMBERED: usize = 16_384;
@@ -27,12 +25,11 @@ pub(super) const RUN_ENTRIES: u64 = 2_048;
 /// after its first answer.
 const FILLING_TIME: Duration = Duration::from_secs(2);
 
-/// How many reads are with the network at once. A replica takes 16 from one client, and the
+/// How many reads are with the network at once. A replica takes 16 for one cooperative, and the
 /// client's feed needs some of those.
 const READS: usize = 4;
 
-/// A read that has taken this long is no longer counted. It may be waiting for an archive that is
-/// down, and must not hold up reads of recent entries.
+/// A read that has taken this long is no longer counted.
 const SLOW_READ: Duration = Duration::from_millis(500);
 
 /// The replica that answered first is asked next time. So that one which dawdles cannot keep that
@@ -69,7 +66,7 @@ pub(super) struct Sources<C> {
     pub shard: ShardId,
     copies: C,
     memory: Mutex<Memory>,
-    reading: Semaphore,
+    reading: Ration,
     remembering: Turns,
 }
 
@@ -86,7 +83,7 @@ impl<C: Copies> Sources<C> {
         let shard = client.readable(series.cooperative())?;
         let shelf = Shelf::new(if series.has_notices() { REMEMBERED_NOTICES } else { REMEMBERED });
         let memory = Mutex::new(Memory { shelf, favourite: None, reads: 0, latest: 0 });
-        let (reading, remembering) = (Semaphore::new(READS), Turns::default());
+        let (reading, remembering) = (Ration::new(READS, SLOW_READ), Turns::default());
         Ok(Self { client, series, shard, copies, memory, reading, remembering })
     }
 
@@ -181,14 +178,7 @@ impl<C: Copies> Sources<C> {
     }
 
     async fn fetch(&self, after: u64, until: u64) -> Result<Vec<Entry>, Error> {
-        let place = self.reading.acquire().await.expect("it is never closed");
-        let (clock, mut read) = (&self.client.shared.clock, pin!(self.read(after, until)));
-        tokio::select! {
-            biased;
-            entries = &mut read => return entries,
-            () = clock.sleep_until(clock.elapsed() + SLOW_READ) => drop(place),
-        }
-        read.await
+        self.reading.take().await.spend(&*self.client.shared.clock, self.read(after, until)).await
     }
 
     async fn read(&self, after: u64, until: u64) -> Result<Vec<Entry>, Error> {

@@ -4,8 +4,8 @@ use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_client::{Config, Error};
 use tallyport_protocol::{
-    CooperativeId, Decision, Digest, FAULTS, Header, Outcome, QUORUM, Reason, Request, ShardId,
-    SignedRequest, StreamHead,
+    CooperativeId, Decision, Digest, FAULTS, Header, Outcome, QUORUM, Reason, Request, RequestKey,
+    ShardId, SignedRequest, StreamHead,
     merkle::Tree,
     wire::{Status, ToClient, ToReplica},
 };
@@ -419,4 +419,34 @@ async fn an_id_was_never_decided_only_on_the_word_of_a_quorum_of_its_home() {
     stage.say(HOME.replica(6), never);
     assert!(matches!(submitted.await.unwrap(), Err(Error::NeverDecided(it)) if it == key));
     assert!(matches!(looked_up.await.unwrap(), Err(Error::NeverDecided(it)) if it == key));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_lookup_that_nobody_awaits_is_not_asked_again() {
+    let stage = Stage::new();
+    let request = stage.transfer(&[0]);
+    let lookup = stage.client.lookup(request.request.key);
+    assert!(!stage.heard_after(2_000).await.looked_up(&request).is_empty());
+    drop(lookup);
+    assert_eq!(stage.heard_after(5_000).await.looked_up(&request), []);
+}
+
+#[tokio::test(start_paused = true)]
+async fn many_lookups_of_old_ids_are_shared_out_and_each_goes_to_one_replica() {
+    let stage = Stage::new();
+    let recent = stage.transfer(&[0]).request.key;
+    let _recent = [(); 2].map(|()| stage.client.lookup(recent));
+    stage.heard_after(10).await;
+    let old = (0..70).map(|second| {
+        let mut id = recent.id;
+        let time_ms = id.time_ms() - 3_600_000 + 1_000 * second;
+        id.0[..6].copy_from_slice(&time_ms.to_be_bytes()[2..]);
+        stage.client.lookup(RequestKey { id, ..recent })
+    });
+    let (_old, mut asked) = (Vec::from_iter(old), BTreeMap::<_, usize>::new());
+    for (replica, message) in stage.heard_after(900).await.0 {
+        let ToReplica::Lookup(keys) = message else { continue };
+        *asked.entry(replica).or_default() += keys.iter().filter(|&&it| it != recent).count();
+    }
+    assert_eq!(Vec::from_iter(asked.into_values()), [10; 7]);
 }

@@ -214,7 +214,7 @@ async fn find(
         gateway.dispatcher.catch_up(height, deadline).await?;
     }
     let id = name.own_id(gateway, deadline).await?;
-    match gateway.dispatcher.find(id, deadline, seen).await {
+    match gateway.dispatcher.read(id, deadline, seen).await {
         Ok(Some(record)) if !record.request.is_placeholder() => Ok(Found::Record(record)),
         Ok(_) => Err(name.not_here(gateway, deadline).await),
         Err(Refusal::NeverDecided(_)) => {

@@ -56,7 +56,7 @@ use futures::{
     future::{BoxFuture, join},
 };
 use parking_lot::{Mutex, MutexGuard};
-use tallyport_client::{self as client, Client, Clock, IdempotencyKey, WrongClock};
+use tallyport_client::{self as client, Client, Clock, IdempotencyKey, Ration, WrongClock};
 use tallyport_protocol::{
     Absence, AccountId, Action, CooperativeId, Network, Request, RequestId, RequestKey, Rules,
     ShardId, Signature,
@@ -83,6 +83,13 @@ pub(crate) const MAX_OPEN: usize = 65_536;
 
 /// How many calls with a read token may wait for their turn in the line.
 const READERS_IN_LINE: usize = 32;
+
+/// How many reads may search the ledger for an id at once, and how long another waits for its turn.
+const SEARCHES: usize = 64;
+const SEARCH_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Ids that are younger than this have as many places of their own, since their payers may be asking.
+const RECENT_MS: u64 = 15_000;
 
 /// How many repeats a gateway that is short of CPU takes up at once, in place of refusing them.
 const SPARED_REPEATS: usize = 1_024;
@@ -145,6 +152,8 @@ pub struct Dispatcher {
     timekeeper: Timekeeper,
     lanes: Lanes,
     readers: Semaphore,
+    /// Those for recent ids, and those for old ones.
+    searches: [Ration; 2],
     repeats: Arc<Semaphore>,
     vigils: Vigils,
     cases: Mutex<Cases>,
@@ -217,6 +226,7 @@ impl Dispatcher {
             timekeeper: Timekeeper::default(),
             lanes: Lanes::default(),
             readers: Semaphore::new(READERS_IN_LINE),
+            searches: [(); 2].map(|()| Ration::new(SEARCHES, SEARCH_PATIENCE)),
             repeats: Semaphore::new(SPARED_REPEATS).into(),
             vigils: Vigils::default(),
         });
@@ -325,6 +335,29 @@ impl Dispatcher {
         seen: Option<u64>,
     ) -> Result<Option<Arc<Record>>, Refusal> {
         let Some(case) = self.in_time(deadline, self.case_of(id)).await?? else { return Ok(None) };
+        self.look(&case, deadline, seen, LEAST_TIME).await.map(Some)
+    }
+
+    /// The same for a caller who only reads. Few of those search the ledger at once, and one that has not got its turn
+    /// in time is refused. So however many they are, they take little from payers, and those that are taken end soon.
+    pub(crate) async fn read(
+        &self,
+        id: RequestId,
+        deadline: Deadline,
+        seen: Option<u64>,
+    ) -> Result<Option<Arc<Record>>, Refusal> {
+        let mut case = self.cases().get(id);
+        if case.is_none() {
+            let is_old = id.time_ms().saturating_add(RECENT_MS) < self.clock.unix_ms();
+            let turn = self.searches[usize::from(is_old)].take();
+            let turn = self.by(self.after(SEARCH_PATIENCE, deadline), turn).await;
+            let turn = turn.ok_or_else(|| {
+                self.client.setbacks().refused("too_many_lookups", 1);
+                Refusal::Overloaded
+            })?;
+            case = self.in_time(deadline, turn.spend(&*self.clock, self.case_of(id))).await??;
+        }
+        let Some(case) = case else { return Ok(None) };
         self.look(&case, deadline, seen, LEAST_TIME).await.map(Some)
     }
 

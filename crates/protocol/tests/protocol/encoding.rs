@@ -1,6 +1,10 @@
 //! Decoding within a bound on memory.
 
-use tallyport_protocol::{Batch, Message, Ticket, decode, decode_within, encode};
+use tallyport_protocol::{
+    AccountId, Batch, CooperativeId, Message, OnceKey, OnceName, OnceRange, OnceTable, RequestId,
+    RequestKey, Ticket, decode, decode_within, encode,
+    wire::{EntriesRequest, ToReplica},
+};
 
 #[test]
 fn lists_that_each_fit_the_room_are_refused_if_together_they_do_not() {
@@ -19,4 +23,39 @@ fn one_list_is_refused_if_it_outgrows_the_room_though_its_encoding_fits() {
     assert!(bytes.len() < needed_bytes / 2);
     assert!(decode_within::<Batch>(&bytes, needed_bytes / 2).is_err());
     assert_eq!(decode_within::<Batch>(&bytes, needed_bytes * 2).unwrap(), batch);
+}
+
+#[test]
+fn reads_are_told_from_a_payers_messages_without_decoding() {
+    let (account, key) =
+        (AccountId::new(0, 1), RequestKey { submitter: CooperativeId(0), id: RequestId([0; 16]) });
+    let series = account.cooperative.into();
+    let first = OnceKey { name: OnceName([0; 16]), line: 0 };
+    let range = OnceRange {
+        cooperative: account.cooperative,
+        table: OnceTable::Payments,
+        first,
+        last: first,
+    };
+    let reads = [
+        ToReplica::Read { serial: 1, account, min_height: 0 },
+        ToReplica::List { serial: 1, first: account, min_height: 0 },
+        ToReplica::OnceKeys { serial: 1, range, min_height: 0 },
+        ToReplica::Entries(
+            1,
+            EntriesRequest { series, after: 0, until: 1, wait: false, sequels: 0 },
+        ),
+        ToReplica::AttestAbsence(1, key),
+    ];
+    let others = [
+        ToReplica::Frames(Vec::new()),
+        ToReplica::SpareFrames(Vec::new()),
+        ToReplica::Withdrawals(Vec::new()),
+        ToReplica::Follow(true),
+        ToReplica::Ping(1),
+        ToReplica::Lookup(vec![key]),
+        ToReplica::IsUnused(1, key),
+    ];
+    assert!(reads.iter().all(|it| ToReplica::is_read(&encode(it))));
+    assert!(!others.iter().any(|it| ToReplica::is_read(&encode(it))));
 }

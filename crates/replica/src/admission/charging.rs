@@ -5,12 +5,19 @@
 //! price of its own. Only the links' part is priced, by frames and bytes in both directions, since
 //! it is done out of the loop's sight.
 
-use std::{collections::BTreeMap, future::poll_fn, mem, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    future::poll_fn,
+    mem,
+    pin::pin,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use tallyport_archive::history::Reach;
 use tallyport_net::{ClientId, Clock, Event, Peer, Rights};
-use tallyport_protocol::{CooperativeId, ReplicaId};
+use tallyport_protocol::{CooperativeId, ReplicaId, wire::ToReplica};
 
 use super::scheduler::{Account, SAVINGS, Scheduler, Usage};
 use crate::{
@@ -38,14 +45,21 @@ const WITH_THE_STORE: usize = 16;
 impl Account {
     /// Who pays for a question about this cooperative's business.
     pub fn client(rights: &Rights, about: CooperativeId) -> Self {
-        if rights.cooperatives.contains(&about) { Self::Cooperative(about) } else { Self::Auditor }
+        if rights.cooperatives.contains(&about) { Self::Reader(about) } else { Self::Auditor }
     }
 
-    /// Who pays for a client's frames, and what part of their cost. A client that acts for several
+    /// Who pays for what a question needs from the disk or the archive.
+    pub fn for_history(self) -> Self {
+        if let Self::Reader(cooperative) = self { Self::History(cooperative) } else { self }
+    }
+
+    /// Who pays for a client's frame, and what part of its cost. A client that acts for several
     /// cooperatives has all their shares, and the first stands for the rest.
-    fn session(rights: &Rights) -> (Self, u32) {
+    fn session(rights: &Rights, frame: &[u8]) -> (Self, u32) {
+        let part = rights.cooperatives.len() as u32;
         match rights.cooperatives.first() {
-            Some(&first) => (Self::Cooperative(first), rights.cooperatives.len() as u32),
+            Some(&first) if ToReplica::is_read(frame) => (Self::Reader(first), part),
+            Some(&first) => (Self::Cooperative(first), part),
             None if rights.auditor => (Self::Auditor, 1),
             None => (Self::Operator, 1),
         }
@@ -149,17 +163,20 @@ impl AdmissionControl {
 
     /// The cooperatives that have had their share of the replica's time.
     pub fn resting(&self, now: Duration) -> impl Iterator<Item = CooperativeId> {
-        self.usage(now).into_iter().filter_map(|(account, _, is_resting)| match account {
-            Account::Cooperative(cooperative) if is_resting => Some(cooperative),
+        let resting = self.usage(now).into_iter().filter(|&(.., is_resting)| is_resting);
+        let whose = resting.filter_map(|(account, ..)| match account {
+            Account::Cooperative(it) | Account::Reader(it) | Account::History(it) => Some(it),
             _ => None,
-        })
+        });
+        BTreeSet::from_iter(whose).into_iter()
     }
 
-    /// Whether the account may have one more answer wait for something so far away.
-    pub fn has_room(&self, account: Account, reach: Reach) -> bool {
+    /// Whether the account may now have one more answer wait for something so far away.
+    pub fn has_room(&self, account: Account, reach: Reach, now: Duration) -> bool {
         let [disk, store] = self.unfinished.get(&account).copied().unwrap_or_default();
         match reach {
             Reach::Memory => true,
+            _ if self.scheduler.is_resting(account, now) => false,
             Reach::Disk => disk < UNFINISHED,
             Reach::Store => store < WITH_THE_STORE,
         }
@@ -173,7 +190,7 @@ impl AdmissionControl {
         frame: Bytes,
         now: Duration,
     ) -> bool {
-        let ((account, part), bytes) = (Account::session(rights), frame.len());
+        let ((account, part), bytes) = (Account::session(rights, &frame), frame.len());
         self.scheduler.push(account, (Event::Frame(Peer::Client(client), frame), part), bytes, now)
     }
 

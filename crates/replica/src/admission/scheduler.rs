@@ -46,8 +46,12 @@ pub(crate) enum Account {
     /// The same, for the previews and proofs that cooperatives have it send or ask for. They could
     /// otherwise have its slices held back.
     Agent(ReplicaId),
-    /// A cooperative, on all its connections together.
+    /// A cooperative, on all its connections together, for its payments.
     Cooperative(CooperativeId),
+    /// The same, for its reads. A flood of those could otherwise have its payments held back.
+    Reader(CooperativeId),
+    /// The same, for what is read for it from the disk and the archive. It has no queue here.
+    History(CooperativeId),
     /// Whoever holds the auditor's key and no cooperative's.
     Auditor,
     /// Whoever holds neither.
@@ -60,6 +64,8 @@ impl Account {
         match self {
             Self::Voter(_) | Self::Peer(_) => (VOTER_PARTS, 4 << 20),
             Self::Forwarder(_) | Self::Cooperative(_) | Self::Auditor => (2, 4 << 20),
+            Self::Reader(_) => (3, 1 << 20),
+            Self::History(_) => (2, 0),
             Self::Outsider(_) | Self::Agent(_) | Self::Operator => (10, 256 << 10),
         }
     }
@@ -77,6 +83,8 @@ impl Account {
             Self::Outsider(_) => "other_shard",
             Self::Agent(_) => "agent",
             Self::Cooperative(_) => "cooperative",
+            Self::Reader(_) => "reader",
+            Self::History(_) => "history",
             Self::Auditor => "auditor",
             Self::Operator => "operator",
         }
@@ -92,7 +100,9 @@ impl fmt::Display for Account {
             }
             Self::Outsider(replica) => write!(f, "replica {replica}"),
             Self::Agent(replica) => write!(f, "{kind} {replica}"),
-            Self::Cooperative(cooperative) => write!(f, "{kind} {cooperative}"),
+            Self::Cooperative(it) | Self::Reader(it) | Self::History(it) => {
+                write!(f, "{kind} {it}")
+            }
             Self::Auditor | Self::Operator => f.write_str(kind),
         }
     }

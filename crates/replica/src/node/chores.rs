@@ -80,7 +80,7 @@ impl Node {
             Done::Backup(step) => self.on_backup(step),
             Done::Looked(look, found) => self.on_look(look, *found),
             Done::Exported(asker, request) => self.export(asker, request),
-            Done::BlockSent(client) => self.service.lookup_done(client),
+            Done::BlockSent(client) => self.service.block_sent(client),
             Done::Served(read) => self.with_service(|service, cx| service.finished(cx, *read)),
             Done::ChainSent(peer) => self.sync.chain_answered(peer),
             Done::Wanted(peer, want, wants) => {

@@ -4,7 +4,9 @@
 //! the ids that are left. So a store that is slow or down delays no answer that the replica has itself.
 //!
 //! Ids for which there is no room, or no time, [wait](Waiting) and then go on together. So the more a
-//! client asks, the more of its ids share each read, and none has to be asked for twice.
+//! client asks, the more of its ids share each read. An id that nobody has asked for in [`PATIENCE`] is dropped,
+//! so the work ends soon after the questions do. The disk's and the archive's time is charged to an account of its
+//! own, and so holds back none of the cooperative's payments or other reads.
 //!
 //! | The replica says | When |
 //! |---|---|
@@ -16,6 +18,7 @@
 use std::{
     cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
+    time::Duration,
 };
 
 use futures::FutureExt;
@@ -31,8 +34,8 @@ use tallyport_protocol::{
 use super::{Context, Finished, Service, Session};
 use crate::admission::Account;
 
-/// How many of one client's lookups may be with the disk at once.
-pub(super) const LOOKUPS: usize = 8;
+/// How long an id may wait for its turn. A client that still wants it asks each replica again within that time.
+const PATIENCE: Duration = Duration::from_secs(5);
 
 /// So many requests fit a frame, however large they are.
 const REQUESTS_PER_FRAME: usize = MAX_ITEMS / 16;
@@ -44,20 +47,40 @@ pub(crate) enum Bodies {
     Known,
 }
 
-/// One client's ids that wait for their turn, each with how far its search must go next. Any beyond
+/// How some ids were asked for.
+#[derive(Clone, Copy)]
+struct Asked {
+    bodies: Bodies,
+    /// When they were last asked for.
+    at: Duration,
+}
+
+impl Asked {
+    /// For one id that has been asked for twice.
+    fn again(self, other: Self) -> Self {
+        Self { bodies: self.bodies.min(other.bodies), at: self.at.max(other.at) }
+    }
+
+    /// For ids that are searched together. None is kept for longer by the others.
+    fn with(self, other: Self) -> Self {
+        Self { at: self.at.min(other.at), ..self.again(other) }
+    }
+}
+
+/// The ids that wait for their turn, of one client and one account, each with how far its search must go next. Any beyond
 /// [`MAX_ITEMS`] are dropped.
 #[derive(Default)]
-pub(super) struct Waiting(BTreeMap<RequestKey, (Reach, Bodies)>);
+pub(super) struct Waiting(BTreeMap<RequestKey, (Reach, Asked)>);
 
 impl Waiting {
     /// Returns how many had no room.
-    fn add(&mut self, keys: Vec<RequestKey>, reach: Reach, bodies: Bodies) -> usize {
+    fn add(&mut self, keys: Vec<RequestKey>, reach: Reach, asked: Asked) -> usize {
         let mut dropped = 0;
         for key in keys {
             if let Some(earlier) = self.0.get_mut(&key) {
-                *earlier = (earlier.0.min(reach), earlier.1.min(bodies));
+                *earlier = (earlier.0.min(reach), earlier.1.again(asked));
             } else if self.0.len() < MAX_ITEMS {
-                self.0.insert(key, (reach, bodies));
+                self.0.insert(key, (reach, asked));
             } else {
                 dropped += 1;
             }
@@ -65,14 +88,15 @@ impl Waiting {
         dropped
     }
 
-    fn first(&self, reach: Reach) -> Option<RequestKey> {
-        self.0.iter().find(|(_, (its, _))| *its == reach).map(|(&key, _)| key)
+    fn take(&mut self, reach: Reach) -> Option<(Vec<RequestKey>, Asked)> {
+        let taken = self.0.extract_if(.., |_, (its, _)| *its == reach);
+        let (keys, asked): (_, Vec<_>) = taken.map(|(key, (_, asked))| (key, asked)).unzip();
+        Some((keys, asked.into_iter().reduce(Asked::with)?))
     }
 
-    fn take(&mut self, reach: Reach) -> (Vec<RequestKey>, Bodies) {
-        let taken = self.0.extract_if(.., |_, (its, _)| *its == reach);
-        let (keys, bodies): (_, Vec<_>) = taken.map(|(key, (_, bodies))| (key, bodies)).unzip();
-        (keys, bodies.into_iter().min().unwrap_or(Bodies::Known))
+    /// Drops the ids whose time is up, and returns how many.
+    fn expire(&mut self, now: Duration) -> usize {
+        self.0.extract_if(.., |_, (_, asked)| asked.at + PATIENCE <= now).count()
     }
 }
 
@@ -80,7 +104,7 @@ impl Waiting {
 pub(crate) struct Search {
     client: ClientId,
     asker: Account,
-    bodies: Bodies,
+    asked: Asked,
     reach: Reach,
     /// The ledger's when the search began.
     catalog: Catalog,
@@ -102,9 +126,15 @@ impl Service {
         }
         let foreign = keys.extract_if(.., |key| !session.rights.may_read(key.submitter));
         cx.host.setbacks.dropped("not_permitted", foreign.count());
-        let Some(first) = keys.first() else { return };
-        let asker = Account::client(&session.rights, first.submitter);
-        self.begin_search(cx, client, asker, keys, bodies, Reach::Memory);
+        let (asked, mut by_asker) =
+            (Asked { bodies, at: cx.host.clock.elapsed() }, BTreeMap::new());
+        for key in keys {
+            let asker = Account::client(&session.rights, key.submitter).for_history();
+            by_asker.entry(asker).or_insert_with(Vec::new).push(key);
+        }
+        for (asker, keys) in by_asker {
+            self.begin_search(cx, client, asker, keys, asked, Reach::Memory);
+        }
     }
 
     /// Looks an id up, and signs its absence if it would say "never".
@@ -143,44 +173,38 @@ impl Service {
 
     /// Goes on with all the waiting ids for which there is now room, and time.
     pub fn resume_lookups(&mut self, cx: &mut Context<'_>) {
-        let waiting = self.sessions.iter().filter(|(_, session)| !session.waiting.0.is_empty());
-        Vec::from_iter(waiting.map(|(&client, _)| client))
-            .into_iter()
-            .for_each(|client| self.resume_lookups_of(cx, client));
+        let (now, mut askers) = (cx.host.clock.elapsed(), Vec::new());
+        for (&client, session) in &mut self.sessions {
+            session.waiting.retain(|_, waiting| {
+                cx.host.setbacks.dropped("too_many_lookups", waiting.expire(now));
+                !waiting.0.is_empty()
+            });
+            askers.extend(session.waiting.keys().map(|&asker| (client, asker)));
+        }
+        askers.into_iter().for_each(|(client, asker)| self.resume_lookups_of(cx, client, asker));
     }
 
-    fn resume_lookups_of(&mut self, cx: &mut Context<'_>, client: ClientId) {
+    fn resume_lookups_of(&mut self, cx: &mut Context<'_>, client: ClientId, asker: Account) {
         for reach in [Reach::Store, Reach::Disk] {
-            let Some(session) = self.sessions.get(&client) else { return };
-            let Some(first) = session.waiting.first(reach) else { continue };
-            let asker = Account::client(&session.rights, first.submitter);
-            if cx.is_voting && self.has_room(cx, client, asker, reach) {
+            if cx.is_voting && cx.has_room(asker, reach) {
                 cx.metered(asker, |cx| {
-                    let Some(session) = self.sessions.get_mut(&client) else { return };
-                    let (keys, bodies) = session.waiting.take(reach);
-                    self.begin_search(cx, client, asker, keys, bodies, reach);
+                    let session = self.sessions.get_mut(&client);
+                    let waiting = session.and_then(|it| it.waiting.get_mut(&asker));
+                    let Some((keys, asked)) = waiting.and_then(|it| it.take(reach)) else { return };
+                    self.begin_search(cx, client, asker, keys, asked, reach);
                 });
             }
         }
     }
 
-    fn put_off(
-        &mut self,
-        cx: &Context<'_>,
-        client: ClientId,
-        keys: Vec<RequestKey>,
-        reach: Reach,
-        bodies: Bodies,
-    ) {
-        let Some(session) = self.sessions.get_mut(&client) else { return };
-        let (count, dropped) = (keys.len(), session.waiting.add(keys, reach, bodies));
+    fn put_off(&mut self, cx: &Context<'_>, search: &Search, keys: Vec<RequestKey>) {
+        let session = self.sessions.get_mut(&search.client).filter(|_| !keys.is_empty());
+        let Some(waiting) = session.map(|it| it.waiting.entry(search.asker).or_default()) else {
+            return;
+        };
+        let (count, dropped) = (keys.len(), waiting.add(keys, search.reach, search.asked));
         cx.host.setbacks.deferred("too_many_lookups", count - dropped);
         cx.host.setbacks.dropped("too_many_lookups", dropped);
-    }
-
-    fn has_room(&self, cx: &Context<'_>, client: ClientId, asker: Account, reach: Reach) -> bool {
-        let has_room = |session: &Session| reach != Reach::Disk || session.lookups < LOOKUPS;
-        self.sessions.get(&client).is_some_and(has_room) && cx.admission.has_room(asker, reach)
     }
 
     fn begin_search(
@@ -189,7 +213,7 @@ impl Service {
         client: ClientId,
         asker: Account,
         mut keys: Vec<RequestKey>,
-        bodies: Bodies,
+        asked: Asked,
         reach: Reach,
     ) {
         let (ledger, mut closed) = (cx.chain.ledger(), BTreeSet::new());
@@ -201,22 +225,19 @@ impl Service {
             Some(Admission::Used) | None => true,
         });
         let catalog = ledger.catalog().clone();
-        self.search(cx, Search { client, asker, bodies, reach, catalog, closed }, keys);
+        self.search(cx, Search { client, asker, asked, reach, catalog, closed }, keys);
     }
 
     /// Looks for these ids as far as the search reaches, now or when there is room.
     fn search(&mut self, cx: &mut Context<'_>, search: Search, keys: Vec<RequestKey>) {
-        let Search { client, asker, bodies, reach, .. } = search;
-        if keys.is_empty() || !self.has_room(cx, client, asker, reach) {
-            return self.put_off(cx, client, keys, reach, bodies);
+        let Search { client, asker, reach, .. } = search;
+        if keys.is_empty() || !self.sessions.contains_key(&client) || !cx.has_room(asker, reach) {
+            return self.put_off(cx, &search, keys);
         }
         if reach == Reach::Memory {
             let lookup = cx.history.look_up(&search.catalog, keys, reach).now_or_never();
             return self.report_search(cx, search, lookup.expect("a read of memory never waits"));
         }
-        self.sessions
-            .entry(client)
-            .and_modify(|it| it.lookups += usize::from(reach == Reach::Disk));
         let history = cx.history.clone();
         cx.read_history(asker, reach, async move {
             let lookup = history.look_up(&search.catalog, keys, reach).await;
@@ -226,12 +247,9 @@ impl Service {
 
     /// Deals with a search that is back from the disk or the store, and gives its room to the next.
     pub(super) fn searched(&mut self, cx: &mut Context<'_>, search: Search, lookup: Lookup) {
-        let client = search.client;
-        if search.reach == Reach::Disk {
-            self.lookup_done(client);
-        }
+        let Search { client, asker, .. } = search;
         self.report_search(cx, search, lookup);
-        self.resume_lookups_of(cx, client);
+        self.resume_lookups_of(cx, client, asker);
     }
 
     /// Says what a search has found, and goes further for the rest.
@@ -254,7 +272,7 @@ impl Service {
         let mut answers = Vec::from_iter(
             found.into_iter().map(|(finality, proofs)| ToClient::Decisions { finality, proofs }),
         );
-        if search.bodies == Bodies::Wanted {
+        if search.asked.bodies == Bodies::Wanted {
             answers.extend(
                 requests.chunks(REQUESTS_PER_FRAME).map(|it| ToClient::Requests(it.to_vec())),
             );
@@ -271,14 +289,10 @@ impl Service {
         match search.reach.further() {
             Some(reach) => self.search(cx, Search { reach, ..search }, unsearched),
             // One lookup reads only so many segments. One that gained nothing has met a failing store.
-            None if is_gaining => self.put_off(cx, client, unsearched, search.reach, search.bodies),
+            None if is_gaining && cx.host.clock.elapsed() < search.asked.at + PATIENCE => {
+                self.put_off(cx, &search, unsearched)
+            }
             None => {}
         }
-    }
-
-    pub fn lookup_done(&mut self, client: ClientId) {
-        self.sessions
-            .entry(client)
-            .and_modify(|session| session.lookups = session.lookups.saturating_sub(1));
     }
 }

@@ -32,7 +32,7 @@ use tallyport_store::Log;
 
 pub(crate) use self::lookups::Bodies;
 use self::{
-    lookups::{LOOKUPS, Search, Waiting},
+    lookups::{Search, Waiting},
     pulse::Pulse,
     statements::{Readers, Reading},
 };
@@ -51,6 +51,9 @@ const WAITING_READS: usize = 1_024;
 
 /// For how long.
 const READ_PATIENCE: Duration = Duration::from_secs(1);
+
+/// How many blocks are read from the log for one client at once.
+const BLOCKS: usize = 8;
 
 /// Once a block has cost this many proofs for one cooperative, its further followers must ask.
 const ANNOUNCED_PROOFS: usize = 8_192;
@@ -90,8 +93,9 @@ struct Session {
     /// The epoch that it has, or has been sent. None until it has spoken.
     epoch: Option<u32>,
     follows: bool,
-    lookups: usize,
-    waiting: Waiting,
+    /// How many blocks are being read for it.
+    blocks: usize,
+    waiting: BTreeMap<Account, Waiting>,
     /// The ids whose absence it has asked to have signed, oldest first.
     attestations: VecDeque<(RequestKey, Serial)>,
     reads: Vec<Read>,
@@ -153,7 +157,7 @@ impl Service {
             rights,
             epoch: None,
             follows: false,
-            lookups: 0,
+            blocks: 0,
             waiting,
             attestations,
             reads,
@@ -221,13 +225,12 @@ impl Service {
         self.answer_waiting_readers(cx);
     }
 
-    /// Whether the client may have one more read with the disk.
+    /// Whether one more block may be read for the client.
     pub fn may_use_disk(&self, client: ClientId) -> bool {
-        self.sessions.get(&client).is_some_and(|session| session.lookups < LOOKUPS)
+        self.sessions.get(&client).is_some_and(|session| session.blocks < BLOCKS)
     }
 
-    /// Returns the work of reading a final block from the log and sending it. That is one of the
-    /// client's lookups, until it is [done](Self::lookup_done).
+    /// Returns the work of reading a final block from the log and sending it. Its end must be [reported](Self::block_sent).
     pub fn send_block(
         &mut self,
         chain: &Chain,
@@ -237,7 +240,7 @@ impl Service {
         serial: Serial,
         height: u64,
     ) -> impl Future<Output = Result<(), Error>> + use<> {
-        self.sessions.entry(client).and_modify(|session| session.lookups += 1);
+        self.sessions.entry(client).and_modify(|session| session.blocks += 1);
         let before = height.checked_sub(1);
         let logged = before.and_then(|before| chain.logged_after(before)?.next());
         let read = logged.map(|logged| log.read(logged.position));
@@ -253,6 +256,10 @@ impl Service {
             post.to_client(client, &answer);
             Ok(())
         }
+    }
+
+    pub fn block_sent(&mut self, client: ClientId) {
+        self.sessions.entry(client).and_modify(|it| it.blocks = it.blocks.saturating_sub(1));
     }
 
     pub fn finished(&mut self, cx: &mut Context<'_>, finished: Finished) {
@@ -335,6 +342,10 @@ impl Context<'_> {
         work(self);
         self.admission.charge(job, clock.elapsed(), self.post.sent());
         true
+    }
+
+    fn has_room(&self, account: Account, reach: Reach) -> bool {
+        self.admission.has_room(account, reach, self.host.clock.elapsed())
     }
 
     fn read_history(

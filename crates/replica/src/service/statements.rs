@@ -19,21 +19,17 @@ use tallyport_protocol::{
     wire::{ENTRIES_WAIT, EntriesRequest, Excerpt, Serial, ToClient},
 };
 
-use super::{Context, Finished, Service, Session};
+use super::{Context, Finished, Service};
 use crate::admission::Account;
 
 /// How many of one client's questions may wait for a block.
 const WAITING: usize = 256;
-
-/// While this many of one client's questions are with the disk, it is refused another there.
-const READING: usize = 16;
 
 /// One client's unanswered questions.
 #[derive(Default)]
 pub(super) struct Readers {
     /// Each with its deadline.
     waiting: Vec<(Serial, EntriesRequest, Duration)>,
-    reading: usize,
 }
 
 /// A question that is with the history.
@@ -129,13 +125,10 @@ impl Service {
         entries: Entries,
     ) {
         let Reading { client, serial, asker, .. } = reading;
-        let Some(Session { readers, .. }) = self.sessions.get_mut(&client) else { return };
-        readers.reading = readers.reading.saturating_sub(usize::from(reading.reach == Reach::Disk));
-        let has_room = |&reach: &Reach| {
-            cx.admission.has_room(asker, reach)
-                && (reach != Reach::Disk || readers.reading < READING)
-        };
-        let answer = match (entries, reading.reach.further().filter(has_room)) {
+        let asker = asker.for_history();
+        let may_go =
+            |&reach: &Reach| self.sessions.contains_key(&client) && cx.has_room(asker, reach);
+        let answer = match (entries, reading.reach.further().filter(may_go)) {
             (Entries::Proved(extracts), _)
                 if extracts.iter().any(|it| cx.history.may_replace(&it.finality)) =>
             {
@@ -154,7 +147,6 @@ impl Service {
                 return cx.decline(client, serial, "history_out_of_reach");
             }
             (Entries::Unavailable, Some(reach)) => {
-                readers.reading += usize::from(reach == Reach::Disk);
                 let (history, reading) = (cx.history.clone(), Reading { reach, ..reading });
                 return cx.read_history(asker, reach, async move {
                     let Reading { catalog, request, wanted, .. } = &reading;

@@ -4,9 +4,10 @@ use std::{collections::BTreeSet, iter::repeat_with, sync::Arc, time::Duration};
 
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_archive::history::MAX_SEGMENTS_PER_LOOKUP;
+use tallyport_net::{ClientId, Clock, Event, Peer, Rights};
 use tallyport_protocol::{
     AccountId, Action, Amount, Block, CooperativeId, Inputs, Leg, MAX_LIFETIME_MS,
-    MAX_REFERENCE_BYTES, Request, RequestId, RequestKey, SignedRequest, Transfer, Verified,
+    MAX_REFERENCE_BYTES, Request, RequestId, RequestKey, SignedRequest, Transfer, Verified, encode,
     wire::{ToClient, ToReplica},
 };
 use tallyport_replica::{Limits, messages::PeerMessage};
@@ -145,4 +146,43 @@ async fn an_id_is_not_undecided_just_because_its_segment_is_damaged_or_gone() {
         let said = look_up(&mut stage, [&spoiled[..], &sound].concat()).await;
         assert_eq!(said, [[sound[0]].into(), [sound[1]].into()]);
     }
+}
+
+/// How long a cooperative's ping waits, after it has asked this more often than the replica can answer.
+async fn wait_behind_a_flood(question: impl Fn(RequestKey) -> ToReplica) -> Duration {
+    const SEND_TAKES: Duration = Duration::from_millis(5);
+    let (mut stage, rng) = (Stage::open(0, SEND_TAKES).await, &mut StdRng::seed_from_u64(0));
+    let keys = catch_up(&mut stage, SEGMENT_BLOCKS + REMEMBERED_BLOCKS, rng).await;
+    let (client, rights) =
+        (ClientId(1), Rights { cooperatives: [SUBMITTER].into(), auditor: false });
+    stage.events.try_send(Event::Joined(client, rights)).unwrap();
+    let mut answers = 0;
+    for _ in 0..500 {
+        (0..4).for_each(|_| stage.deliver(Peer::Client(client), encode(&question(keys[0]))));
+        answers += stage.play(SEND_TAKES, nothing_new).await.len();
+    }
+    assert!(answers > 100, "the flood got {answers} answers");
+    let asked = stage.clock.elapsed();
+    stage.deliver(Peer::Client(client), encode(&ToReplica::Ping(0)));
+    while !stage
+        .play(SEND_TAKES, nothing_new)
+        .await
+        .iter()
+        .any(|it| matches!(it, ToClient::Pong(..)))
+    {}
+    stage.clock.elapsed() - asked
+}
+
+/// H89. A ping has the queue and the account that transfers have.
+#[tokio::test(start_paused = true)]
+async fn a_cooperatives_lookups_of_old_ids_do_not_hold_its_payments_back() {
+    let wait = wait_behind_a_flood(|key| ToReplica::Lookup(vec![key])).await;
+    assert!(wait < Duration::from_millis(200), "{wait:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_do_its_reads_of_balances() {
+    let account = AccountId::new(0, 1);
+    let wait = wait_behind_a_flood(|_| ToReplica::Read { serial: 1, account, min_height: 0 }).await;
+    assert!(wait < Duration::from_millis(200), "{wait:?}");
 }
