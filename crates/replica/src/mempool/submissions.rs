@@ -3,13 +3,10 @@
 use std::collections::BTreeSet;
 
 use rand::CryptoRng;
-use tallyport_ledger::Branch;
+use tallyport_ledger::{Admission, Branch};
 use tallyport_protocol::{CooperativeId, Frame, RequestKey, wire::MAX_ITEMS};
 
-use super::{
-    Mempool, Via, are_signed,
-    queues::{Arrival, has_unused},
-};
+use super::{Mempool, Via, are_signed, queues::Arrival};
 use crate::{
     chain::work::withdraws,
     host::Host,
@@ -56,7 +53,7 @@ impl Mempool {
         for frame in frames {
             let (count, before) = (frame.requests().count(), submitted.old.len());
             let keys = frame.requests().map(|signed| signed.request.key);
-            submitted.old.extend(keys.filter(|&key| !settled.is_unused(key)));
+            submitted.old.extend(keys.filter(|&key| !may_start(settled, key)));
             let unused = count - (submitted.old.len() - before);
             if unused == 0 || !is_in_time(host, settled, schedule.date_ms(), &frame) {
                 continue;
@@ -92,7 +89,8 @@ impl Mempool {
         mut frames: Vec<Frame>,
         rng: &mut impl CryptoRng,
     ) {
-        frames.retain(|it| has_unused(settled, it) && is_in_time(host, settled, date_ms, it));
+        let is_new = |it: &Frame| it.requests().any(|it| may_start(settled, it.request.key));
+        frames.retain(|it| is_new(it) && is_in_time(host, settled, date_ms, it));
         self.screen(host, Via::Peer(peer), &mut frames, rng);
         let now = host.clock.elapsed();
         for frame in frames {
@@ -127,6 +125,11 @@ impl Mempool {
             }
         }
     }
+}
+
+/// Whether an id of one of this shard's cooperatives is unused, or its cooperative has yet to arrive here.
+fn may_start(settled: Branch<'_>, key: RequestKey) -> bool {
+    matches!(settled.admission(key, 0), None | Some(Admission::Fresh | Admission::Premature))
 }
 
 /// Whether a frame's deadline is neither past by the final state, nor too far off for a block at this date.

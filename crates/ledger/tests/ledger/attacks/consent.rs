@@ -7,7 +7,7 @@ use tallyport_protocol::{
     Verified,
 };
 
-use crate::harness::{World, play};
+use crate::harness::{World, council::chartered, play};
 
 const PAYER: ShardId = ShardId(1);
 
@@ -135,6 +135,15 @@ fn a_captured_home_cannot_draw_on_a_signature_twice_or_late() {
     }
     captured(world.play("wait 65001"), 0, draw_and_commit(5, &late));
     world.play("expect 1:0 has 90 \n expect 1:1 has 90 \n expect 1:2 has 100");
+}
+
+#[test]
+fn nor_can_a_new_home_draw_on_a_co_payer_that_has_paid_beside_the_submitter() {
+    let mut world = chartered();
+    world.play("send a 4:0=1 1:0=10 -> 4:1=11 \n expect a committed").copy(4, 0).finish_move(4);
+    let signed = world.named["a"].clone();
+    captured(&mut world, 0, draw_and_commit(1, &signed));
+    world.play("expect 1:0 has 90");
 }
 
 #[test]
