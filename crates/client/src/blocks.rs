@@ -18,7 +18,7 @@ impl Client {
         height: u64,
         digest: Digest,
     ) -> Result<Arc<Block>, Error> {
-        self.credentials.auditor.as_ref().ok_or(Error::NotAuditor)?;
+        self.rights.auditor.then_some(()).ok_or(Error::NotAuditor)?;
         self.network.replica(shard.replica(0)).ok_or(Error::NoSuchReplica)?;
         for replica in self.shared.with_core(|core, now| core.ranked(now, shard)) {
             let asked = self.start(|core, now| core.block(now, replica, height, now + PATIENCE));

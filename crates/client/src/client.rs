@@ -8,7 +8,7 @@ use std::{
 
 use futures::future::{OptionFuture, join};
 use rand::{CryptoRng, SeedableRng, rngs::StdRng};
-use tallyport_net::{Credentials, Events, Links, Setbacks, tcp};
+use tallyport_net::{Credentials, Events, Links, Rights, Setbacks, tcp};
 use tallyport_protocol::{
     AccountId, Action, Certified, CooperativeId, Digest, Few, LiveNetwork, Malformed, Network,
     Receipt, ReplicaId, Request, RequestKey, SecretKey, ShardId, Signature, SignedRequest,
@@ -42,8 +42,9 @@ const WINDOW_FULL: &str = "window_full";
 #[derive(Clone)]
 pub struct Client {
     pub(crate) network: LiveNetwork,
-    pub(crate) credentials: Arc<Credentials>,
-    /// The same, but with any keys that have replaced those.
+    /// Whom this handle acts for. The client may have further keys.
+    pub(crate) rights: Arc<Rights>,
+    /// The client's present keys.
     pub(crate) secrets: Arc<RwLock<Arc<Credentials>>>,
     pub(crate) pass: Option<tcp::Pass>,
     pub(crate) shared: Arc<Shared>,
@@ -141,9 +142,9 @@ impl Client {
         let client = Self {
             setbacks,
             network,
-            secrets: Arc::new(credentials.clone().into()),
+            rights: credentials.rights().into(),
+            secrets: Arc::new(credentials.into()),
             pass: None,
-            credentials,
             shared,
             takings: Arc::default(),
             deadline,
@@ -156,24 +157,35 @@ impl Client {
         (client, async move { _ = join(driver.run(), OptionFuture::from(writing)).await })
     }
 
+    /// A handle that reads, sends and signs for only one of its cooperatives, and has its own count of [refusals](Self::setbacks).
+    /// It shares the links, and all that has been verified.
+    #[must_use]
+    pub fn only_for(&self, cooperative: CooperativeId) -> Self {
+        let own = self.rights.cooperatives.iter().copied().filter(|&it| it == cooperative);
+        let rights = Rights { cooperatives: own.collect(), auditor: false };
+        let setbacks =
+            if rights == *self.rights { self.setbacks.clone() } else { Setbacks::default() };
+        Self { rights: rights.into(), setbacks, ..self.clone() }
+    }
+
     /// The network that this client belongs to, as far as it has followed the amendments.
     pub fn network(&self) -> &Arc<Network> {
         self.network.latest()
     }
 
-    /// For how long the client has nothing to do, and a new request for `home` can be put off and
+    /// For how long the client has nothing to do, and a new request can be put off and
     /// still leave in the same frame. It is one block at most.
-    pub fn lull(&self, home: ShardId) -> Option<Duration> {
-        self.shared.with_core(|core, now| core.lull(now, home))
+    pub fn lull(&self) -> Option<Duration> {
+        self.shared.with_core(|core, now| core.lull(now))
     }
 
     /// Blocks the thread until the [lull](Self::lull) is over or a replica has sent something. Call it
     /// only on the one thread that runs the client, when that has nothing else to do. It needs
     /// [`Config::coalesces_wakeups`].
-    pub fn coalesce_wakeups(&self, home: ShardId) {
+    pub fn coalesce_wakeups(&self) {
         if let Some(coalescer) = &self.coalescer
             && !self.keeping.as_ref().is_some_and(|it| it.is_awaited())
-            && let Some(lull) = self.lull(home)
+            && let Some(lull) = self.lull()
         {
             coalescer.wait_for(lull);
         }
@@ -279,7 +291,7 @@ impl Client {
     }
 
     fn check_submitter(&self, RequestKey { submitter, .. }: RequestKey) -> Result<(), Error> {
-        let has_key = self.credentials.cooperatives.contains_key(&submitter);
+        let has_key = self.rights.cooperatives.contains(&submitter);
         if has_key { Ok(()) } else { Err(Error::NoKey(submitter)) }
     }
 
@@ -489,9 +501,7 @@ impl Client {
     pub(crate) fn readable(&self, cooperative: CooperativeId) -> Result<ShardId, Error> {
         let shard = self.network.shard_of(cooperative);
         let shard = shard.ok_or(Error::NoSuchCooperative(cooperative))?;
-        let Credentials { cooperatives, auditor } = &*self.credentials;
-        let allowed = auditor.is_some() || cooperatives.contains_key(&cooperative);
-        if allowed { Ok(shard) } else { Err(Error::NoKey(cooperative)) }
+        if self.rights.may_read(cooperative) { Ok(shard) } else { Err(Error::NoKey(cooperative)) }
     }
 }
 

@@ -23,13 +23,17 @@ impl Client {
 
     /// Whom it acts for.
     pub fn rights(&self) -> Rights {
-        self.credentials.rights()
+        Rights::clone(&self.rights)
     }
 
     /// A cooperative's consent to another's request, by its present key.
     pub fn cosign(&self, payer: CooperativeId, request: &Request) -> Option<Signature> {
         let secrets = self.secrets.read().expect("no holder panics");
-        Some(secrets.cooperatives.get(&payer)?.sign(&request.digest(&self.network)))
+        let key = secrets
+            .cooperatives
+            .get(&payer)
+            .filter(|_| self.rights.cooperatives.contains(&payer))?;
+        Some(key.sign(&request.digest(&self.network)))
     }
 
     /// Signs and dials with these keys from now on. They must be for the same [rights](Self::rights).

@@ -20,7 +20,7 @@ use std::{
 };
 
 use futures::future::BoxFuture;
-use tallyport_protocol::{Header, LiveNetwork, ShardId};
+use tallyport_protocol::{Header, LiveNetwork};
 use tokio::sync::{mpsc, watch};
 
 use crate::{Clock, Heights, Seen, core::Sightings};
@@ -36,9 +36,9 @@ pub trait Keeper: Debug + Send + Sync {
     /// Makes this durable, together with the network's amendments, or says why it could not.
     fn keep(self: Arc<Self>, seen: Seen) -> BoxFuture<'static, Result<(), String>>;
 
-    /// The one shard that it keeps, unless it keeps all.
-    fn only_shard(&self) -> Option<ShardId> {
-        None
+    /// Whether it keeps only the shards of the client's cooperatives.
+    fn keeps_only_homes(&self) -> bool {
+        false
     }
 }
 
@@ -62,7 +62,7 @@ pub(crate) struct Writer {
 struct Source {
     sightings: Sightings,
     network: LiveNetwork,
-    only_shard: Option<ShardId>,
+    only_homes: bool,
 }
 
 /// The last write.
@@ -87,7 +87,7 @@ impl Source {
     /// It grows whenever there is something new to keep.
     fn version(&self) -> u64 {
         let changes = self.network.epoch() + self.network.rekeys().count();
-        self.sightings.changes(self.only_shard) + u64::from(changes)
+        self.sightings.changes(self.only_homes) + u64::from(changes)
     }
 }
 
@@ -97,7 +97,7 @@ impl Keeping {
         sightings: Sightings,
         network: LiveNetwork,
     ) -> (Arc<Self>, Writer) {
-        let source = Source { sightings, network, only_shard: keeper.only_shard() };
+        let source = Source { sightings, network, only_homes: keeper.keeps_only_homes() };
         let ((ring, rung), (writing, written)) =
             (mpsc::channel(1), watch::channel(Written::default()));
         let writer = Writer { source: source.clone(), keeper, bell: rung, written: writing };
@@ -154,7 +154,7 @@ impl Writer {
     }
 
     async fn write(&self, version: u64, clock: &dyn Clock) {
-        let seen = self.source.sightings.seen();
+        let seen = self.source.sightings.seen(self.source.only_homes);
         let (heights, mut writing) = (seen.heights.clone(), self.keeper.clone().keep(seen));
         let result = tokio::select! {
             biased;

@@ -104,7 +104,7 @@ impl Client {
         shard: ShardId,
         restore: fn(Snapshot) -> Result<T, Unrestored>,
     ) -> Result<T, Error> {
-        self.credentials.auditor.as_ref().ok_or(Error::NotAuditor)?;
+        self.rights.auditor.then_some(()).ok_or(Error::NotAuditor)?;
         self.network.replica(shard.replica(0)).ok_or(Error::NoSuchReplica)?;
         let clock = &self.shared.clock;
         let deadline = clock.elapsed().saturating_add(self.deadline);

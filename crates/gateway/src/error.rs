@@ -38,6 +38,8 @@ pub enum Error {
     NoRoomForCopy { path: PathBuf, bytes: u64 },
     #[error("the gateway cannot keep its shard's latest header: {0}")]
     Unkept(String),
+    #[error("cannot start a thread: {0}")]
+    Thread(io::Error),
     #[error(transparent)]
     Client(#[from] tallyport_client::Error),
 }

@@ -7,9 +7,11 @@
 //!
 //! `height` has two sectors, which are written in turn, so a power cut garbles only the one that nobody
 //! was answered for. They are written in place, which takes one sync and no room on the disk.
+//! The cooperatives of a [pool](crate::pool) share each write: it goes to the next one's file, and a start reads them all.
 //! `amendments` is replaced first, whenever the network has changed. `network.toml` may be read-only.
 
 use std::{
+    collections::BTreeSet,
     fs::{self, File},
     io::{self, ErrorKind},
     os::unix::fs::FileExt,
@@ -21,7 +23,10 @@ use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use tallyport_client::{Keeper, Seen, format_mark};
 use tallyport_durable as durable;
-use tallyport_protocol::{Enactment, LiveNetwork, Rekey, ShardId, decode, decode_first, encode};
+use tallyport_protocol::{
+    Certified, CooperativeId, Enactment, LiveNetwork, Network, Rekey, ShardId, decode,
+    decode_first, encode,
+};
 use tokio::task::spawn_blocking;
 
 use crate::Error;
@@ -34,14 +39,16 @@ const SECTOR_BYTES: usize = 4096;
 
 #[derive(Debug)]
 pub struct Floor {
-    data: PathBuf,
     network: LiveNetwork,
-    shard: ShardId,
-    disk: Mutex<Disk>,
+    /// The one that was written longest ago is first.
+    disks: Mutex<Vec<Disk>>,
 }
 
-#[derive(Debug, Default)]
+/// One cooperative's files.
+#[derive(Debug)]
 struct Disk {
+    cooperative: CooperativeId,
+    data: PathBuf,
     /// `None` until there has been room to make it whole.
     file: Option<File>,
     /// Which sector is written next.
@@ -51,46 +58,82 @@ struct Disk {
 }
 
 impl Floor {
-    /// Returns what was kept in the folder `data`, and tells `network` of the amendments there.
-    pub fn open(data: &Path, network: LiveNetwork, shard: ShardId) -> Result<(Self, Seen), Error> {
-        let read = |name| match fs::read(data.join(name)) {
-            Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(Vec::new()),
-            read => read.map_err(|cause| Error::file(data.join(name), cause)),
-        };
+    /// Returns what was kept in these cooperatives' folders of data, and tells `network` of the amendments there.
+    pub fn open(
+        folders: impl Iterator<Item = (CooperativeId, PathBuf)>,
+        network: LiveNetwork,
+    ) -> Result<(Self, Seen), Error> {
+        let (folders, mut disks, mut seen) = (Vec::from_iter(folders), Vec::new(), Seen::default());
         // They are checked like a replica's. Any that fail are learnt from the network again.
-        if let Ok((enactment, rekeys)) =
-            decode::<(Option<Enactment>, Vec<Rekey>)>(&read(AMENDMENTS)?)
-        {
-            _ = enactment.map(|it| network.learn(&it, &mut rand::rng()));
-            _ = network.learn_rekeys(&rekeys);
+        for (_, data) in &folders {
+            let bytes = read(&data.join(AMENDMENTS))?;
+            if let Ok((enactment, rekeys)) = decode::<(Option<Enactment>, Vec<Rekey>)>(&bytes) {
+                _ = enactment.map(|it| network.learn(&it, &mut rand::rng()));
+                _ = network.learn_rekeys(&rekeys);
+            }
         }
-        let bytes = read(HEIGHT)?;
-        let floor = Self { data: data.to_owned(), network, shard, disk: Mutex::default() };
-        let [mut seen, second] = [0, SECTOR_BYTES]
-            .map(|at| bytes.get(at..).and_then(|it| floor.parse(it)).unwrap_or_default());
-        let rank = |it: &Seen| (it.headers.len(), it.heights.get(shard));
-        *floor.disk.lock() = Disk {
-            file: floor.make_file().ok(),
-            older: usize::from(rank(&second) < rank(&seen)),
-            amended: (0, 0),
-        };
-        seen.merge(&second);
-        Ok((floor, seen))
+        for (cooperative, data) in folders {
+            let (disk, its) = Disk::open(cooperative, data, &network)?;
+            disks.push(disk);
+            seen.merge(&its);
+        }
+        Ok((Self { network, disks: disks.into() }, seen))
     }
 
-    /// A sector has the height and its complement. The header follows, and is returned unchecked.
-    fn parse(&self, mut sector: &[u8]) -> Option<Seen> {
+    /// The heights need no room, so they are written even if the amendments find none.
+    fn write(&self, seen: &Seen) -> Result<(), Error> {
+        let (disks, network) = (&mut *self.disks.lock(), &self.network);
+        let mut results = Vec::from_iter(disks.iter_mut().map(|it| {
+            it.write_amendments(network)
+                .map_err(|cause| Error::file(it.data.join(AMENDMENTS), cause))
+        }));
+        // They are on several shards only once one has moved.
+        let mut shards = BTreeSet::new();
+        for mut disk in Vec::from_iter(disks.extract_if(.., |it| shards.insert(it.shard(network))))
+        {
+            let written = disk.write_height(network, seen);
+            results.push(written.map_err(|cause| Error::file(disk.data.join(HEIGHT), cause)));
+            disks.push(disk);
+        }
+        results.into_iter().rev().collect()
+    }
+}
+
+impl Disk {
+    fn open(
+        cooperative: CooperativeId,
+        data: PathBuf,
+        network: &LiveNetwork,
+    ) -> Result<(Self, Seen), Error> {
+        let bytes = read(&data.join(HEIGHT))?;
+        let mut disk = Self { cooperative, data, file: None, older: 0, amended: (0, 0) };
+        let [mut seen, second] = [0, SECTOR_BYTES]
+            .map(|at| bytes.get(at..).and_then(|it| disk.parse(network, it)).unwrap_or_default());
+        let rank = |it: &Seen| (it.headers.len(), it.heights.get(disk.shard(network)));
+        disk.older = usize::from(rank(&second) < rank(&seen));
+        disk.file = disk.make_file(network).ok();
+        seen.merge(&second);
+        Ok((disk, seen))
+    }
+
+    fn shard(&self, network: &Network) -> ShardId {
+        network.shard_of(self.cooperative).expect("no cooperative leaves")
+    }
+
+    /// A sector has the height and its complement. The header follows, says whose height that is, and is returned unchecked.
+    fn parse(&self, network: &Network, mut sector: &[u8]) -> Option<Seen> {
         let (height, complement): (u64, u64) = decode_first(&mut sector).ok()?;
-        let heights = [(self.shard, height)].into_iter().collect();
         let is_blank = sector.iter().take(64).all(|&byte| byte == 0);
-        let header = decode_first(&mut sector).ok().filter(|_| !is_blank);
-        (height == !complement).then(|| Seen::restored(&self.network, heights, header))
+        let header = decode_first::<Certified>(&mut sector).ok().filter(|_| !is_blank);
+        let shard = header.as_ref().map_or(self.shard(network), |it| it.header.shard);
+        let heights = [(shard, height)].into_iter().collect();
+        (height == !complement).then(|| Seen::restored(network, heights, header))
     }
 
     /// Opens the file, with the room for both sectors taken.
-    fn make_file(&self) -> io::Result<File> {
+    fn make_file(&self, network: &Network) -> io::Result<File> {
         durable::create_folder(&self.data)?;
-        format_mark::put(&self.data, self.network.format());
+        format_mark::put(&self.data, network.format());
         let path = self.data.join(HEIGHT);
         let file = File::options().write(true).create(true).truncate(false).open(&path)?;
         let length = file.metadata()?.len();
@@ -99,42 +142,43 @@ impl Floor {
         durable::sync_folder_of(&path).map(|()| file)
     }
 
-    fn write_amendments(&self, disk: &mut Disk) -> io::Result<()> {
-        let network = self.network.proved();
+    fn write_amendments(&mut self, network: &LiveNetwork) -> io::Result<()> {
+        let network = network.proved();
         let amended = (network.epoch(), network.rekeys().count());
-        if disk.amended != amended {
+        if self.amended != amended {
             format_mark::put(&self.data, network.format());
             let rekeys = Vec::from_iter(network.rekeys().iter().cloned());
             durable::replace(
                 &self.data.join(AMENDMENTS),
                 &encode(&(network.enactment(0), rekeys)),
             )?;
-            disk.amended = amended;
+            self.amended = amended;
         }
         Ok(())
     }
 
-    fn write_height(&self, disk: &mut Disk, seen: &Seen) -> io::Result<()> {
-        let file = match &mut disk.file {
-            Some(file) => file,
-            none => none.insert(self.make_file()?),
-        };
-        let height = seen.heights.get(self.shard);
+    fn write_height(&mut self, network: &Network, seen: &Seen) -> io::Result<()> {
+        let shard = self.shard(network);
+        let height = seen.heights.get(shard);
         let mut sector = encode(&(height, !height));
-        sector.extend(seen.headers.get(&self.shard).map(encode).unwrap_or_default());
+        sector.extend(seen.headers.get(&shard).map(encode).unwrap_or_default());
         sector.resize(SECTOR_BYTES, 0);
-        file.write_all_at(&sector, (disk.older * SECTOR_BYTES) as u64)?;
+        let file = match &self.file {
+            Some(file) => file,
+            None => self.file.insert(self.make_file(network)?),
+        };
+        file.write_all_at(&sector, (self.older * SECTOR_BYTES) as u64)?;
         file.sync_data()?;
-        disk.older = 1 - disk.older;
+        self.older = 1 - self.older;
         Ok(())
     }
+}
 
-    /// The height needs no room, so it is written even if the amendments find none.
-    fn write(&self, seen: &Seen) -> Result<(), Error> {
-        let (disk, of) =
-            (&mut *self.disk.lock(), |name| move |cause| Error::file(self.data.join(name), cause));
-        let amended = self.write_amendments(disk).map_err(of(AMENDMENTS));
-        self.write_height(disk, seen).map_err(of(HEIGHT)).and(amended)
+/// A file that does not exist is empty.
+fn read(path: &Path) -> Result<Vec<u8>, Error> {
+    match fs::read(path) {
+        Err(cause) if cause.kind() == ErrorKind::NotFound => Ok(Vec::new()),
+        read => read.map_err(|cause| Error::file(path, cause)),
     }
 }
 
@@ -145,7 +189,7 @@ impl Keeper for Floor {
     }
 
     /// A gateway neither reads another shard nor stands witness for one.
-    fn only_shard(&self) -> Option<ShardId> {
-        Some(self.shard)
+    fn keeps_only_homes(&self) -> bool {
+        true
     }
 }

@@ -12,20 +12,19 @@ use std::{
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
-use tallyport_client::{Client, Config, Credentials, Remembered, TokioClock, format_mark};
-use tallyport_protocol::{CooperativeId, LiveNetwork, SecretKey, ShardId};
+use tallyport_client::{Client, Remembered, TokioClock, format_mark};
+use tallyport_protocol::{CooperativeId, Network, SecretKey, ShardId};
 use tokio::time::sleep;
 
 use crate::{
     Error, Neighbours, Tenant, Tokens,
     api::{BatchPlaces, Readiness, Register},
-    dispatcher::{Dispatcher, MAX_OPEN, Parts},
-    floor::Floor,
+    dispatcher::{Dispatcher, MAX_OPEN, Parts, Record},
     knowledge::Knowledge,
     metrics::Metrics,
     request_store::DiskRequestStore,
     store::has_room,
-    threads::Threads,
+    threads::{Press, Threads},
     webhook::Webhook,
 };
 
@@ -36,16 +35,19 @@ const SWEEP_INTERVAL: Duration = Duration::from_secs(1);
 pub struct Settings {
     /// Where it keeps its tokens and its stores. No other gateway may use it.
     pub folder: PathBuf,
-    /// The network.
-    pub network: LiveNetwork,
     /// Whom it acts for.
     pub cooperative: CooperativeId,
     /// That cooperative's key.
     pub key: SecretKey,
     /// What it keeps.
     pub limits: Limits,
-    /// Those that share its port.
-    pub neighbours: Neighbours,
+}
+
+impl Settings {
+    /// The folder of its stores.
+    pub(crate) fn data(&self) -> PathBuf {
+        self.folder.join("data")
+    }
 }
 
 /// How much a gateway keeps.
@@ -73,7 +75,6 @@ pub struct Gateway {
     pub(crate) data: PathBuf,
     pub(crate) register: Register,
     pub(crate) webhook: Arc<Webhook>,
-    pub(crate) shard: ShardId,
     pub(crate) metrics: Arc<Metrics>,
     pub(crate) readiness: Readiness,
     pub(crate) batch_places: BatchPlaces,
@@ -87,70 +88,77 @@ pub struct Gateway {
     pub(crate) limits: Limits,
 }
 
-impl Gateway {
-    /// Its connection to the network.
-    pub fn client(&self) -> &Client {
-        &self.dispatcher.client
-    }
+/// What a gateway opens before it has a client.
+pub(crate) struct Stores {
+    metrics: Arc<Metrics>,
+    request_store: Arc<DiskRequestStore>,
+    unsettled: Vec<Record>,
+}
 
-    /// Opens or creates its folder, and takes up the requests that were left unsettled. If the disk
-    /// is full, that waits until it has room. The current thread becomes its own.
-    pub async fn open(settings: Settings) -> Result<Self, Error> {
-        let Settings { folder, network, cooperative, key, limits, neighbours } = settings;
-        let shard = network.shard_of(cooperative);
-        let shard = shard.ok_or(tallyport_client::Error::NoSuchCooperative(cooperative))?;
-        let created = DirBuilder::new().recursive(true).mode(0o700).create(&folder);
-        created.map_err(|cause| Error::file(&folder, cause))?;
+impl Stores {
+    /// Opens or creates a gateway's folder, which no other process can then use. If the disk is full,
+    /// the requests that were left unsettled are read once it has room.
+    pub async fn open(settings: &Settings, network: &Network) -> Result<Self, Error> {
+        let Settings { folder, cooperative, .. } = settings;
+        let created = DirBuilder::new().recursive(true).mode(0o700).create(folder);
+        created.map_err(|cause| Error::file(folder, cause))?;
         // All that is synced below rests on the names of these two, which the first start makes.
         folder.ancestors().take(2).for_each(|it| _ = tallyport_durable::sync_folder_of(it));
-        let data = folder.join("data");
+        let data = settings.data();
         format_mark::check(&data).map_err(|cause| Error::file(&data, cause))?;
 
         let metrics = Arc::new(Metrics::default());
-        let (path, owner) = (folder.join("data/requests"), (network.id(), cooperative.0));
+        let (path, owner) = (data.join("requests"), (network.id(), cooperative.0));
         let timer = metrics.commit_seconds("requests");
         let request_store = Arc::new(DiskRequestStore::new(path, owner, timer));
-        let unsettled = match request_store.open(&network).await {
+        let unsettled = match request_store.open(network).await {
             Err(error) if error.is_a_refused_write() => Vec::new(),
             Err(error) if error.is_of_writing() && !has_room(&request_store.path).await => {
                 Vec::new()
             }
             unsettled => unsettled?,
         };
-        let (floor, seen) = Floor::open(&data, network.clone(), shard)?;
-        let tokens = Tokens::open(&folder)?;
+        Ok(Self { metrics, request_store, unsettled })
+    }
+}
 
-        // With a key that has been replaced it waits for the new one, as it would have if it had kept running.
-        let was_listed = network.has_signed_with(cooperative, &key.public());
-        let cooperatives = [(cooperative, key)].into();
-        let credentials = Credentials { cooperatives, auditor: None };
-        let config = Config {
-            stands_witness: true,
-            coalesces_wakeups: true,
-            window: limits.pending_requests.min(MAX_OPEN),
-            ..Config::kept_by(Arc::new(floor), seen)
-        };
+impl Gateway {
+    /// Its connection to the network.
+    pub fn client(&self) -> &Client {
+        &self.dispatcher.client
+    }
+
+    /// Whom it acts for.
+    pub fn cooperative(&self) -> CooperativeId {
+        self.dispatcher.cooperative
+    }
+
+    /// Takes up the requests that were left unsettled. The current thread becomes its own, and has a [`Press`] if it is shared.
+    pub(crate) async fn open(
+        settings: Settings,
+        Stores { metrics, request_store, unsettled }: Stores,
+        client: Client,
+        press: Option<Press>,
+        neighbours: Neighbours,
+    ) -> Result<Self, Error> {
+        let (data, Settings { folder, cooperative, limits, .. }) = (settings.data(), settings);
+        let tokens = Tokens::open(&folder)?;
         let (dispatcher, work) = Dispatcher::open(Parts {
             cooperative,
             unsettled,
-            client: match was_listed {
-                true => Client::connect_unlisted(network, credentials, config),
-                false => Client::connect(network, credentials, config)?,
-            },
+            client,
             clock: Box::new(TokioClock::default()),
             request_store: request_store.clone(),
             metrics: metrics.clone(),
         })?;
-        neighbours.add(dispatcher.client.clone());
         let (readiness, work) = (Readiness::default(), Mutex::new(Some(work.boxed())));
         let gateway = Self {
             knowledge: dispatcher.client.remembered().into(),
             register: Register::new(&dispatcher, &data.join("register")),
             webhook: Webhook::new(&folder, dispatcher.client.clone(), cooperative),
-            threads: Threads::new(Some(dispatcher.clone())),
+            threads: Threads::new(Some(dispatcher.clone()), press),
             dispatcher,
             data,
-            shard,
             metrics,
             readiness,
             batch_places: BatchPlaces::default(),
@@ -170,13 +178,9 @@ impl Gateway {
         &self.tokens
     }
 
-    /// What a thread that runs only this gateway should call whenever it has nothing to do. It may
-    /// block for as long as one block takes.
-    pub fn idle_hook(&self) -> impl Fn() + Send + Sync + use<> {
-        let dispatcher = Arc::downgrade(&self.dispatcher);
-        move || {
-            dispatcher.upgrade().into_iter().for_each(|dispatcher| dispatcher.coalesce_wakeups())
-        }
+    /// The shard on which its cooperative lives now.
+    pub(crate) fn shard(&self) -> ShardId {
+        self.client().network().shard_of(self.cooperative()).expect("no cooperative leaves")
     }
 
     /// Returns what to [serve](crate::serve), and the work that its own thread must do. That goes on whatever

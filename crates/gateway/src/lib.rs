@@ -14,7 +14,7 @@
 //! - The feed and the statements leave out no entry without saying so.
 //!
 //! The [`dispatcher`] takes requests in and pursues them, the `request_store` keeps the open ones on disk, and
-//! `entries` follows and caches the cooperative's entries. `api` has the routes, and [`webhook`] posts entries and notices.
+//! `entries` follows and caches the cooperative's entries. A [`Pool`] runs the gateways of some cooperatives, `api` has the routes, and [`webhook`] posts entries and notices.
 //!
 //! Stopping is the same as crashing. `docs/gateway.md` describes the routes.
 
@@ -30,6 +30,7 @@ mod metrics;
 mod moving;
 mod neighbours;
 mod places;
+mod pool;
 mod request_store;
 mod server;
 mod share;
@@ -46,6 +47,7 @@ pub use api::{Iban, count_iso_keys};
 pub use error::Error;
 pub use gateway::{Gateway, Limits, Settings};
 pub use metrics::Metrics;
-pub use neighbours::Neighbours;
+use neighbours::Neighbours;
+pub use pool::Pool;
 pub use server::{Tenant, Tenants, Tls, serve};
 pub use tokens::{Scope, Tokens};

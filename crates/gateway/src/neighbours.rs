@@ -6,7 +6,7 @@ use parking_lot::RwLock;
 use tallyport_client::Client;
 use tallyport_protocol::ShardId;
 
-/// The gateways that were each given a clone of it.
+/// The client of each pool. Clones share it.
 #[derive(Clone, Default)]
 pub struct Neighbours(Arc<RwLock<Vec<Client>>>);
 

@@ -2,7 +2,8 @@
 //!
 //! A quiet gateway does everything on its own thread, since waking a second costs more than a step of a
 //! transfer does. **It uses one *worker* for every [`CALLS_PER_WORKER`] spenders' calls that are under way.** Its
-//! own thread is then left with the client's core, which must be serial.
+//! own thread is then left with the client's core, which must be serial. If it shares that thread in a [pool](crate::pool),
+//! it also uses a worker while the thread is [pressed](Press). The kernel then divides the cores among the cooperatives.
 //!
 //! A worker takes whole connections, with their TLS, HTTP and JSON, and has its own [lane](crate::dispatcher::lane)
 //! of the dispatcher. Each thread is a runtime by itself, so it runs its tasks in their order and shares no timer.
@@ -40,8 +41,30 @@ const CALLS_PER_WORKER: usize = 256;
 /// How long a worker stays in use after it was last needed.
 const LINGER: Duration = Duration::from_secs(10);
 
+/// A shared thread is pressed once it has had no rest for this long.
+const PRESSED_AFTER: Duration = Duration::from_millis(100);
+
+/// Since when a shared thread has had no rest. Clones share it.
+#[derive(Clone, Default)]
+pub struct Press(Arc<Mutex<Option<Instant>>>);
+
+impl Press {
+    pub fn woke(&self) {
+        *self.0.lock() = Some(Instant::now());
+    }
+
+    pub fn rests(&self) {
+        *self.0.lock() = None;
+    }
+
+    fn is_pressed(&self, now: Instant) -> bool {
+        self.0.lock().is_some_and(|since| since + PRESSED_AFTER <= now)
+    }
+}
+
 pub struct Threads {
     own: Handle,
+    press: Option<Press>,
     readers: OnceLock<Handle>,
     /// Each starts when it is first needed. `None` is one that could not.
     workers: Box<[OnceLock<Option<Handle>>]>,
@@ -69,11 +92,12 @@ pub struct UnderWay {
 
 impl Threads {
     /// With the current thread as its own. The others end when that one's runtime does.
-    pub fn new(dispatcher: Option<Arc<Dispatcher>>) -> Arc<Self> {
+    pub fn new(dispatcher: Option<Arc<Dispatcher>>, press: Option<Press>) -> Arc<Self> {
         // Even on one core, a crowd of callers must not stand between the steps of a transfer.
         let spare_cores = thread::available_parallelism().map_or(1, NonZero::get) - 1;
         Arc::new(Self {
             own: Handle::current(),
+            press,
             readers: OnceLock::new(),
             workers: vec![OnceLock::new(); spare_cores.clamp(1, LaneId::WORKERS)].into(),
             dispatcher,
@@ -92,7 +116,8 @@ impl Threads {
     pub fn begin(self: &Arc<Self>, calls: usize) -> UnderWay {
         let (now, mut crowd) = (Instant::now(), self.crowd.lock());
         crowd.calls += calls;
-        let needed = (crowd.calls / CALLS_PER_WORKER).min(self.workers.len());
+        let least = usize::from(self.press.as_ref().is_some_and(|it| it.is_pressed(now)));
+        let needed = (crowd.calls / CALLS_PER_WORKER).clamp(least, self.workers.len());
         if needed >= crowd.workers || crowd.needed_at + LINGER <= now {
             (crowd.workers, crowd.needed_at) = (needed, now);
         }
@@ -188,7 +213,7 @@ mod tests {
 
     #[tokio::test(start_paused = true)]
     async fn a_crowd_goes_to_the_workers_and_later_calls_come_back() {
-        let threads = Threads::new(None);
+        let threads = Threads::new(None, None);
         let crowd = threads.begin(CALLS_PER_WORKER - 1);
         assert_eq!(crowd.lane(7), LaneId::OWN);
         assert_eq!(threads.begin(1).lane(7), LaneId::of_worker(0));
@@ -197,5 +222,17 @@ mod tests {
         assert_eq!(threads.begin(1).lane(7), LaneId::of_worker(0));
         advance(LINGER / 2).await;
         assert_eq!(threads.begin(1).lane(7), LaneId::OWN);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn even_one_call_leaves_a_shared_thread_that_gets_no_rest() {
+        let press = Press::default();
+        let threads = Threads::new(None, Some(press.clone()));
+        for (rests, lane) in [(true, LaneId::OWN), (false, LaneId::of_worker(0))] {
+            press.woke();
+            advance(PRESSED_AFTER).await;
+            rests.then(|| press.rests());
+            assert_eq!(threads.begin(1).lane(7), lane);
+        }
     }
 }

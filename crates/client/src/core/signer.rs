@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, mem, sync::Arc};
 
-use tallyport_net::Credentials;
+use tallyport_net::{Credentials, Rights};
 use tallyport_protocol::{
     CooperativeId, Frame, LiveNetwork, Network, SecretKey, SignedRequest, Tagger,
 };
@@ -55,6 +55,10 @@ impl Signer {
     /// Those that it signs for.
     pub fn cooperatives(&self) -> impl Iterator<Item = &CooperativeId> {
         self.credentials.cooperatives.keys()
+    }
+
+    pub fn rights(&self) -> Rights {
+        self.credentials.rights()
     }
 
     pub fn signs_for(&self, cooperative: CooperativeId) -> bool {

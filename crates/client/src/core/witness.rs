@@ -29,8 +29,7 @@ const BRIEFING_PAUSE: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct Witness {
-    /// The shards for which it stands witness.
-    homes: BTreeSet<ShardId>,
+    stands_witness: bool,
     sightings: Sightings,
     /// The links that the rest of the client has used since they last closed.
     used: BTreeSet<ReplicaId>,
@@ -41,8 +40,8 @@ pub struct Witness {
 }
 
 impl Witness {
-    pub fn new(homes: BTreeSet<ShardId>, sightings: Sightings) -> Self {
-        Self { homes, sightings, ..Self::default() }
+    pub fn new(stands_witness: bool, sightings: Sightings) -> Self {
+        Self { stands_witness, sightings, ..Self::default() }
     }
 
     /// Takes a verified header.
@@ -119,8 +118,9 @@ impl Witness {
     }
 
     fn owe(&mut self, replica: ReplicaId) {
-        if let Some(latest) = self.sightings.latest(replica.shard)
-            && self.homes.contains(&replica.shard)
+        if self.stands_witness
+            && self.sightings.is_home(replica.shard)
+            && let Some(latest) = self.sightings.latest(replica.shard)
         {
             self.owed.entry(replica).or_insert((latest, Moment::ZERO));
         }

@@ -137,7 +137,7 @@ async fn a_request_that_is_put_off_for_a_lull_still_makes_the_same_block() {
         let (stage, frames) = gateway(SKEWS_MS, INTERVAL_MS as u16).await;
         let (mut leaders, mut lulls_ms) = (Vec::new(), Vec::new());
         for _ in 0..10 {
-            let (request, lull) = (stage.transfer(&[0]), stage.client.lull(HOME));
+            let (request, lull) = (stage.transfer(&[0]), stage.client.lull());
             let lull_ms = lull.unwrap_or_default().as_millis() as u64;
             let delay_ms = if is_put_off { lull_ms } else { 0 };
             pass(delay_ms).await;

@@ -143,7 +143,7 @@ async fn count(gateway: &Gateway) -> Answer<u64> {
 
 async fn latest(gateway: &Gateway) -> Answer<u64> {
     let latest = timeout(START_TIMEOUT, gateway.known().entries.reaches(0)).await;
-    Ok(latest.map_err(|_| client::Error::Unavailable(gateway.shard))?)
+    Ok(latest.map_err(|_| client::Error::Unavailable(gateway.shard()))?)
 }
 
 fn last_event_id(headers: &HeaderMap) -> Answer<Option<u64>> {

@@ -48,7 +48,7 @@ pub async fn get_network(gateway: Shared) -> Json<Network> {
     Json(Network {
         network: network.id().to_string(),
         cooperative: gateway.dispatcher.cooperative.0,
-        shard: gateway.shard.0,
+        shard: gateway.shard().0,
         currency: network.bylaws().currency.clone(),
         exponent: network.exponent().decimals() as u8,
         manifest: network.to_toml(),
@@ -80,7 +80,7 @@ pub async fn get_readiness(gateway: Shared) -> Answer<&'static str> {
         return Err(Refusal::Full.into());
     }
     if !shard_decides(&gateway).await {
-        return Err(Kind::Unavailable.because(format!("shard {} decides nothing", gateway.shard)));
+        return Err(Kind::Unavailable.because(format!("shard {} decides nothing", gateway.shard())));
     }
     gateway.dispatcher.date_ms().await?;
     Ok("ok\n")
@@ -108,5 +108,5 @@ pub async fn get_metrics(gateway: Shared) -> impl IntoResponse {
 
 async fn shard_decides(gateway: &Gateway) -> bool {
     let mut watch = gateway.readiness.0.lock().await;
-    watch.read(&gateway.dispatcher.client, gateway.shard).await.is_some()
+    watch.read(&gateway.dispatcher.client, gateway.shard()).await.is_some()
 }

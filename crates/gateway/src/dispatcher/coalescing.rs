@@ -8,7 +8,10 @@
 
 use std::{
     ops::RangeInclusive,
-    sync::atomic::{AtomicUsize, Ordering::Relaxed},
+    sync::{
+        Weak,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use super::Dispatcher;
@@ -37,12 +40,17 @@ impl Drop for Vigil<'_> {
     }
 }
 
-impl Dispatcher {
-    /// Blocks the thread for as long as that delays no transfer.
-    pub(crate) fn coalesce_wakeups(&self) {
-        let open = self.cases().open_count();
-        if OPEN_REQUESTS.contains(&open) && self.vigils.0.load(Relaxed) == 0 {
-            self.client.coalesce_wakeups(self.shard);
+/// Blocks the thread that these share, with their client, for as long as that delays no transfer.
+pub fn coalesce_wakeups(dispatchers: &[Weak<Dispatcher>]) {
+    let (mut open, mut last) = (0, None);
+    for dispatcher in dispatchers.iter().filter_map(Weak::upgrade) {
+        if dispatcher.vigils.0.load(Relaxed) > 0 {
+            return;
         }
+        open += dispatcher.cases().open_count();
+        last = Some(dispatcher);
+    }
+    if let Some(dispatcher) = last.filter(|_| OPEN_REQUESTS.contains(&open)) {
+        dispatcher.client.coalesce_wakeups();
     }
 }

@@ -63,6 +63,7 @@ use tallyport_protocol::{
 };
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
+pub(crate) use self::coalescing::coalesce_wakeups;
 use self::{
     cases::{Case, Cases},
     coalescing::Vigils,

@@ -1,7 +1,7 @@
 //! The cooperatives that one server serves. A call's token says whose it is.
 //!
-//! They share the port, the door and the [places](crate::places) for connections. Each has its own routes,
-//! threads and bounds on calls, so the kernel divides the cores among those that are busy.
+//! They share the port, the door and the [places](crate::places) for connections. Each has its own routes and
+//! bounds on calls, and [threads](crate::threads) of its own while it is busy.
 
 use std::{collections::HashMap, sync::Arc};
 
@@ -67,7 +67,7 @@ impl Tenant {
     pub fn new(router: Router, tokens: Tokens) -> Self {
         Self {
             router: TowerToHyperService::new(router),
-            threads: Threads::new(None),
+            threads: Threads::new(None, None),
             metrics: Arc::default(),
             stream_places: StreamPlaces::new(),
             unstarted: Semaphore::new(UNSTARTED).into(),

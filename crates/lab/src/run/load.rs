@@ -18,6 +18,7 @@ use anyhow::{Context, Result};
 use futures::future::{OptionFuture, join, try_join_all};
 use tallyport::folder::NetworkFolder;
 use tallyport_client::{Config, Credentials, Heights};
+use tallyport_protocol::CooperativeId;
 use tokio::{
     runtime::{self, Runtime},
     sync::{oneshot, watch},
@@ -270,7 +271,9 @@ fn credentials_for(trace: &Trace, ops: &[Op], keys: &Credentials) -> Credentials
     let own = keys.cooperatives.iter().filter(|(id, _)| hosted.contains(&id.0));
     let cooperatives = BTreeMap::from_iter(own.map(|(id, key)| (*id, key.clone())));
     let reads_others = ops.iter().any(|&op| match trace.operations()[op as usize].action {
-        Action::Read { account, by } => account.cooperative != by,
+        Action::Read { account, by } => {
+            account.cooperative != by || !cooperatives.contains_key(&CooperativeId(by))
+        }
         _ => false,
     });
     let auditor = keys.auditor.clone().filter(|_| reads_others);

@@ -128,6 +128,8 @@ pub struct Plan {
     pub clients: Option<NonZero<usize>>,
     /// Whether every cooperative has a gateway, in place of those clients.
     pub gateways: bool,
+    /// Whether each shard's cooperatives then share one, as a provider's do.
+    pub providers: bool,
     /// How gateways are called.
     pub calls: Calls,
     /// How many of the gateways' receipts are verified.
@@ -207,7 +209,7 @@ impl Run {
             true => Some(Followers::prepare(folder, heights.clone()).await?),
             false => None,
         };
-        let fleet = plan.gateways.then(|| Fleet::for_all(&subject, &plan.out, &size, &progress));
+        let fleet = plan.gateways.then(|| Fleet::for_all(&subject, plan, &size, &progress));
         let fleet = OptionFuture::from(fleet).await.transpose()?;
         let load = match fleet.as_ref().map(Fleet::directory) {
             Some(directory) => {

@@ -81,7 +81,7 @@ impl OtherRun {
             Some(_) => Opening::Generated(size),
             None => subject.survey(&plan.out).await?,
         };
-        let fleet = Fleet::for_all(&subject, &plan.out, &size, &progress).await?;
+        let fleet = Fleet::for_all(&subject, plan, &size, &progress).await?;
         let load = Load::through(&fleet.directory(), trace, plan).await?;
 
         progress(&format!("playing {} operations", trace.operations().len()));

@@ -28,8 +28,8 @@ use crate::{
 const STALE_AFTER: Duration = Duration::from_secs(2);
 
 pub struct Player {
-    /// One for the cooperatives of each shard, as a provider's gateway has.
-    clients: BTreeMap<ShardId, Client>,
+    /// One for the cooperatives of each shard, as a provider's gateway has. That of no shard is the auditor's.
+    clients: BTreeMap<Option<ShardId>, Client>,
     /// It has every cooperative's key, as co-payers would. It never connects, or the shards would
     /// send it every cooperative's decisions.
     signer: Client,
@@ -45,9 +45,10 @@ impl Player {
         config: &Config,
     ) -> Result<Self> {
         let mut clients = BTreeMap::new();
-        for home in own.rights().homes(network) {
+        let homes = own.rights().homes(network).into_iter().map(Some);
+        for home in homes.chain(own.auditor.as_ref().map(|_| None)) {
             let mut keys = own.clone();
-            keys.cooperatives.retain(|&id, _| network.shard_of(id) == Some(home));
+            keys.cooperatives.retain(|&id, _| network.shard_of(id) == home);
             clients.insert(home, Client::connect(network.clone(), keys, config.clone())?);
         }
         let signer = Client::connect(network.clone(), all, config.clone())?;
@@ -57,14 +58,14 @@ impl Player {
     /// The client of one of its cooperatives.
     pub fn client(&self, cooperative: CooperativeId) -> Result<&Client, Error> {
         let home = self.signer.network().shard_of(cooperative);
-        home.and_then(|it| self.clients.get(&it)).ok_or(Error::NoKey(cooperative))
+        self.clients.get(&home).ok_or(Error::NoKey(cooperative))
     }
 
     /// Returns when every replica of its shards that is up has answered once.
     pub async fn warm_up(&self) {
-        self.clients.values().for_each(Client::warm_up);
-        let ask = |(home, client): (&ShardId, &Client)| {
-            Vec::from_iter(home.replicas().map(|replica| client.status(replica)))
+        let ask = |(home, client): (&Option<ShardId>, &Client)| {
+            home.inspect(|_| client.warm_up());
+            Vec::from_iter(home.iter().flat_map(|it| it.replicas()).map(|it| client.status(it)))
         };
         join_all(self.clients.iter().flat_map(ask)).await;
     }

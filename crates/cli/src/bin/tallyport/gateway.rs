@@ -2,28 +2,19 @@
 
 use std::{
     collections::BTreeSet,
-    fs, io,
+    fs,
     net::{Ipv4Addr, SocketAddr},
     path::PathBuf,
-    sync::{Arc, OnceLock},
-    thread,
 };
 
 use anyhow::{Context, Result, ensure};
-use futures::future::{select_all, try_join_all};
+use futures::future::select_all;
 use serde::Serialize;
 use serde_json::json;
 use tallyport::{durable, folder::NetworkFolder};
-use tallyport_gateway::{
-    Error, Gateway, Limits, Neighbours, Scope, Settings, Tenant, Tenants, Tls, Tokens, serve,
-};
+use tallyport_gateway::{Error, Limits, Pool, Scope, Settings, Tenants, Tls, serve};
 use tallyport_protocol::{CooperativeId, SecretKey};
-use tokio::{
-    net::TcpListener,
-    runtime::{self, Handle},
-    sync::oneshot,
-    task::JoinHandle,
-};
+use tokio::{net::TcpListener, task::JoinHandle};
 
 use crate::{
     answer::{Answer, Format, Verdict, keyword, warn},
@@ -92,7 +83,7 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
     let address = args.listen.unwrap_or(usual_address(ids[0]));
     let tls = args.encryption.for_address(address)?;
 
-    let Server { doors, work, threads: _threads } =
+    let Server { doors, work, pools: _pools } =
         Server::start(&folder, settings, || listen(address), tls).await?;
     let (id, url, ready) = (ids[0], &doors[0].url, keyword(Verdict::Success, "ready"));
     let tokens = folder.gateway_path(id);
@@ -118,7 +109,7 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
 /// The gateways that `dev` runs, for as long as this lives.
 pub struct Gateways {
     doors: Vec<Door>,
-    _threads: Vec<Thread>,
+    _pools: Vec<Pool>,
 }
 
 impl Gateways {
@@ -127,7 +118,7 @@ impl Gateways {
     pub async fn start(folder: &NetworkFolder, args: &DevArgs, is_usual: bool) -> Result<Self> {
         let exists = |&number: &u32| folder.network().cooperative(CooperativeId(number)).is_some();
         let usual = DEV_GATEWAYS.into_iter().filter(exists).filter(|_| !args.no_gateways);
-        let (mut threads, mut doors) = (Vec::new(), Vec::new());
+        let (mut pools, mut doors) = (Vec::new(), Vec::new());
         let numbers = args.gateways.clone().unwrap_or(usual.collect());
         for (id, key) in keys(folder, &Vec::from_iter(numbers.into_iter().map(CooperativeId)))? {
             let settings = settings(folder, (id, key), CACHED_ENTRIES, DISK_GIB, PENDING);
@@ -136,14 +127,14 @@ impl Gateways {
             let listen = || listen(address).or_else(|_| listen(any));
             let server = Server::start(folder, vec![settings], listen, None).await?;
             doors.extend(server.doors);
-            threads.extend(server.threads);
+            pools.extend(server.pools);
             tokio::spawn(async move {
                 if let (Ok(error), ..) = select_all(server.work).await {
                     warn(format!("the gateway of cooperative {id} has ended: {error}"));
                 }
             });
         }
-        Ok(Self { doors, _threads: threads })
+        Ok(Self { doors, _pools: pools })
     }
 
     /// Adds their addresses and their tokens to an answer.
@@ -172,7 +163,7 @@ struct Server {
     doors: Vec<Door>,
     /// Each ends only if its gateway fails.
     work: Vec<JoinHandle<Error>>,
-    threads: Vec<Thread>,
+    pools: Vec<Pool>,
 }
 
 impl Server {
@@ -183,79 +174,34 @@ impl Server {
         listen: impl FnOnce() -> Result<TcpListener>,
         tls: Option<Tls>,
     ) -> Result<Self> {
-        let neighbours = Neighbours::default();
-        let opened = try_join_all(settings.into_iter().map(async |settings| {
-            let settings = Settings { neighbours: neighbours.clone(), ..settings };
-            let (thread, cooperative) = (Thread::start()?, settings.cooperative);
-            let url_file = settings.folder.join("url");
-            anyhow::Ok((
-                cooperative,
-                url_file,
-                thread.open(folder.clone(), settings).await?,
-                thread,
-            ))
-        }));
-        let (opened, listener) = (opened.await?, listen()?);
+        let opened = Pool::open_all(folder.live_network(), settings).await?;
+        for (pool, _) in &opened {
+            folder.keep_current(pool.client().clone(), warn, start_again)?;
+        }
+        let listener = listen()?;
         let url = web::url(&listener, tls.as_ref())?;
         let (line, mut tenants) = (format!("{url}\n"), Vec::new());
-        let mut server = Self { doors: Vec::new(), work: Vec::new(), threads: Vec::new() };
-        for (cooperative, file, (tenant, tokens, work), thread) in opened {
-            // A full disk must not keep a gateway from starting where it listened before.
-            if fs::read_to_string(&file).ok().as_ref() != Some(&line) {
-                durable::replace(&file, line.as_bytes())
-                    .with_context(|| format!("cannot write {}", file.display()))?;
+        let mut server = Self { doors: Vec::new(), work: Vec::new(), pools: Vec::new() };
+        for (pool, gateways) in opened {
+            for gateway in gateways {
+                let cooperative = gateway.cooperative();
+                let file = folder.gateway_path(cooperative).join("url");
+                // A full disk must not keep a gateway from starting where it listened before.
+                if fs::read_to_string(&file).ok().as_ref() != Some(&line) {
+                    durable::replace(&file, line.as_bytes())
+                        .with_context(|| format!("cannot write {}", file.display()))?;
+                }
+                let [spend_token, read_token] = [Scope::Spend, Scope::Read]
+                    .map(|scope| gateway.tokens().first(scope).unwrap_or_default().to_owned());
+                server.doors.push(Door { cooperative, url: url.clone(), spend_token, read_token });
+                let (tenant, work) = gateway.start();
+                server.work.push(pool.thread().spawn(work));
+                tenants.push(tenant);
             }
-            let [spend_token, read_token] = [Scope::Spend, Scope::Read]
-                .map(|scope| tokens.first(scope).unwrap_or_default().to_owned());
-            server.doors.push(Door { cooperative, url: url.clone(), spend_token, read_token });
-            server.work.push(work);
-            server.threads.push(thread);
-            tenants.push(tenant);
+            server.pools.push(pool);
         }
-        server.threads[0].runtime.spawn(serve(listener, tls, Tenants::new(tenants)?));
+        server.pools[0].thread().spawn(serve(listener, tls, Tenants::new(tenants)?));
         Ok(server)
-    }
-}
-
-/// A gateway's own thread. Dropping it stops the gateway, which is the same as a crash.
-struct Thread {
-    runtime: Handle,
-    /// What it does when it has nothing to do.
-    idle_hook: Arc<IdleHook>,
-    _alive: oneshot::Sender<()>,
-}
-
-type IdleHook = OnceLock<Box<dyn Fn() + Send + Sync>>;
-
-impl Thread {
-    fn start() -> io::Result<Self> {
-        let idle_hook = Arc::new(IdleHook::new());
-        let (mut builder, hook) = (runtime::Builder::new_current_thread(), idle_hook.clone());
-        builder.on_thread_park(move || hook.get().into_iter().for_each(|wait| wait()));
-        let runtime = builder.enable_all().build()?;
-        let (handle, (_alive, dropped)) = (runtime.handle().clone(), oneshot::channel());
-        thread::Builder::new().name("gateway".to_owned()).spawn(move || {
-            let _ = runtime.block_on(dropped);
-            runtime.shutdown_background();
-        })?;
-        Ok(Self { runtime: handle, idle_hook, _alive })
-    }
-
-    async fn open(
-        &self,
-        folder: NetworkFolder,
-        settings: Settings,
-    ) -> Result<(Tenant, Tokens, JoinHandle<Error>)> {
-        let idle_hook = self.idle_hook.clone();
-        let open = async move {
-            let gateway = Gateway::open(settings).await?;
-            folder.keep_current(gateway.client().clone(), warn, start_again)?;
-            idle_hook.get_or_init(|| Box::new(gateway.idle_hook()));
-            let tokens = gateway.tokens().clone();
-            let (tenant, work) = gateway.start();
-            Ok((tenant, tokens, tokio::spawn(work)))
-        };
-        self.runtime.spawn(open).await?
     }
 }
 
@@ -287,10 +233,8 @@ fn settings(
 ) -> Settings {
     Settings {
         folder: folder.gateway_path(id),
-        network: folder.live_network().clone(),
         cooperative: id,
         key,
-        neighbours: Neighbours::default(),
         limits: Limits {
             cached_entries,
             disk_bytes: u64::from(gib) << 30,

@@ -51,6 +51,20 @@ fn a_token_acts_for_its_own_cooperative_and_sees_nothing_of_another() {
 }
 
 #[test]
+fn a_cooperative_cannot_spend_with_the_key_of_one_that_shares_its_client() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let _gateway = Process::start(&scratch, "--as 1,3");
+    let [thief, victim] = [1, 3].map(|number| Caller::spending(&scratch, number));
+    let leg = |account, amount| json!({ "account": account, "amount": amount });
+    let theft = json!({ "debits": [leg("1:1", 1), leg("3:1", 99)], "credits": [leg("1:2", 100)] });
+    let open = thief.post("/v1/transfers", "theft", &theft).is(202);
+    assert_eq!(open["proposal"]["missing"], json!([3]));
+    assert_ne!(thief.post("/v1/signatures", "theft", &open["proposal"]).is(200)["cooperative"], 3);
+    assert_eq!(victim.balance("3:1"), OPENING);
+}
+
+#[test]
 fn a_payee_reads_what_the_same_process_has_confirmed_to_its_payer() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
@@ -144,8 +158,17 @@ fn a_cooperative_that_holds_all_the_connections_it_can_keeps_no_other_out() {
 /// They are on different shards, so that only the gateway is shared.
 #[test]
 fn a_cooperative_that_sends_more_than_is_taken_gets_no_others_payment_refused() {
+    pay_beside_a_flood(TWO_SHARDS);
+}
+
+#[test]
+fn nor_does_it_where_they_share_a_thread_and_a_client() {
+    pay_beside_a_flood(ONE_SHARD);
+}
+
+fn pay_beside_a_flood(size: &str) {
     let scratch = Scratch::new();
-    let _dev = scratch.dev(&format!("{TWO_SHARDS} --no-gateways"));
+    let _dev = scratch.dev(&format!("{size} --no-gateways"));
     let _gateway = Process::start(&scratch, "--as 1,2");
     let [quiet, greedy] = [1, 2].map(|number| Caller::spending(&scratch, number));
     quiet.pay("before", "1:1", "1:2", 1).is(200);

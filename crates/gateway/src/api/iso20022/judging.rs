@@ -409,7 +409,7 @@ impl Call<'_> {
     }
 
     fn unavailable(&self) -> Refusal {
-        client::Error::Unavailable(self.gateway.shard).into()
+        client::Error::Unavailable(self.gateway.shard()).into()
     }
 }
 

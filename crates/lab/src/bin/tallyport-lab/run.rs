@@ -89,6 +89,9 @@ pub struct RunArgs {
     /// Give every cooperative a gateway process, and load those over HTTP
     #[arg(long, conflicts_with_all = ["clients", "flood"])]
     gateways: bool,
+    /// Have one gateway process serve all the cooperatives of each shard, as a provider's does
+    #[arg(long, requires = "gateways")]
+    providers: bool,
     /// How to call the gateways
     #[arg(long, value_enum, default_value_t)]
     calls: Calls,
@@ -147,6 +150,7 @@ impl RunArgs {
             seed,
             clients,
             gateways: self.gateways,
+            providers: self.providers,
             calls: self.calls,
             receipts: self.receipts,
             drill: self.drill,

@@ -176,7 +176,8 @@ impl<'a> Drilling<'a> {
         auditor: &'a Client,
     ) -> Result<Self> {
         let &Part { drill, cooperative, .. } = part;
-        let fleet = Fleet::on_loopback(subject, &plan.out, &vec![cooperative; drill.gateways()])?;
+        let fleet =
+            Fleet::on_loopback(subject, &plan.out, vec![vec![cooperative]; drill.gateways()])?;
         fleet.wait_ready().await?;
         let folder = subject.own.as_ref().context("a drill needs the lab's own build")?;
         let cosigner = Cosigner { network: folder.network().clone(), keys: folder.credentials()? };

@@ -25,7 +25,7 @@ use super::{
 };
 use crate::{
     check::{Kind, Verdict},
-    run::{READY_TIMEOUT, build::Subject},
+    run::{Plan, READY_TIMEOUT, build::Subject},
     size::Size,
 };
 
@@ -56,29 +56,33 @@ pub struct Fleet {
 }
 
 impl Fleet {
-    /// A gateway on the loopback for every cooperative, once they are all ready.
+    /// A gateway on the loopback for every cooperative, or one for those of each shard, once they are all ready.
     pub async fn for_all(
         subject: &Subject,
-        out: &Path,
+        plan: &Plan,
         size: &Size,
         progress: impl Fn(&str),
     ) -> Result<Self> {
-        progress(&format!("starting {} gateways", size.cooperatives));
-        let fleet = Self::on_loopback(subject, out, &Vec::from_iter(0..size.cooperatives))?;
+        let count = if plan.providers { size.shards.into() } else { size.cooperatives };
+        let served = |first| Vec::from_iter((first..size.cooperatives).step_by(count as usize));
+        let served = Vec::from_iter((0..count.min(size.cooperatives)).map(served));
+        progress(&format!("starting {} gateways", served.len()));
+        let fleet = Self::on_loopback(subject, &plan.out, served)?;
         fleet.wait_ready().await.map(|()| fleet)
     }
 
-    /// A gateway on the loopback for each of these cooperatives, which may repeat, in `OUT/gateways`.
-    pub fn on_loopback(subject: &Subject, out: &Path, cooperatives: &[u32]) -> Result<Self> {
-        let ports = Ports::reserve(cooperatives.len())?;
+    /// A gateway on the loopback for each of these lists of cooperatives, which may repeat, in `OUT/gateways`.
+    pub fn on_loopback(subject: &Subject, out: &Path, served: Vec<Vec<u32>>) -> Result<Self> {
+        let ports = Ports::reserve(served.len())?;
         let launcher =
             Launcher { subject, root: out.join("gateways"), ip: Ipv4Addr::LOCALHOST.into() };
-        let places = cooperatives.iter().copied().zip(ports.first()..);
+        let places = served.into_iter().zip(ports.first()..);
         Ok(Self { gateways: launch(&launcher, places)?, _ports: Some(ports) })
     }
 
     /// A gateway for each of these cooperatives, on the port that goes with it.
     pub fn at(launcher: &Launcher, places: impl Iterator<Item = (u32, u16)>) -> Result<Self> {
+        let places = places.map(|(cooperative, port)| (vec![cooperative], port));
         Ok(Self { gateways: launch(launcher, places)?, _ports: None })
     }
 
@@ -88,7 +92,7 @@ impl Fleet {
 
     pub fn directory(&self) -> Directory {
         let mut directory = Directory::new();
-        for Gateway { cooperative, address, .. } in &self.gateways {
+        for (cooperative, address) in self.gateways.iter().flat_map(|it| &it.addresses) {
             directory.entry(*cooperative).or_default().push(address.clone());
         }
         directory
@@ -98,8 +102,10 @@ impl Fleet {
     pub async fn wait_ready(&self) -> Result<()> {
         let (deadline, call) = (Instant::now() + READY_TIMEOUT, Call::get("/readyz"));
         // All at once, since each waits for a new pulse of its shard.
-        let waits = self.gateways.iter().map(async |gateway| {
-            let door = Door::new(&gateway.address)?;
+        let doors =
+            self.gateways.iter().flat_map(|it| it.addresses.values().map(move |at| (it, at)));
+        let waits = doors.map(async |(gateway, address)| {
+            let door = Door::new(address)?;
             while let Err(error) = door.insist(&call, Duration::from_secs(5)).await {
                 gateway.exit().map_or(Ok(()), |exit| bail!(exit))?;
                 ensure!(Instant::now() < deadline, error);
@@ -176,12 +182,15 @@ impl Drop for Fleet {
     }
 }
 
-/// A gateway is named `COOP-COPY`, where most cooperatives have only copy 0.
-fn launch(launcher: &Launcher, places: impl Iterator<Item = (u32, u16)>) -> Result<Vec<Gateway>> {
+/// A gateway is named `COOP-COPY` for its first cooperative. Most have only copy 0.
+fn launch(
+    launcher: &Launcher,
+    places: impl Iterator<Item = (Vec<u32>, u16)>,
+) -> Result<Vec<Gateway>> {
     let mut copies = HashMap::<u32, usize>::new();
-    let launch = |(cooperative, port)| {
-        let copy = copies.entry(cooperative).and_modify(|copy| *copy += 1).or_default();
-        launcher.launch(&format!("{cooperative}-{copy}"), cooperative, port)
+    let launch = |(served, port): (Vec<u32>, u16)| {
+        let copy = copies.entry(served[0]).and_modify(|copy| *copy += 1).or_default();
+        launcher.launch(&format!("{}-{copy}", served[0]), &served, port)
     };
     places.map(launch).collect()
 }

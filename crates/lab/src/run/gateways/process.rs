@@ -3,12 +3,13 @@
 //! ```text
 //! ROOT/NAME.log                       what it says, which stays after the run
 //! ROOT/NAME/network.toml              the manifest
-//! ROOT/NAME/cooperatives/COOP.key     the only key that it has
-//! ROOT/NAME/gateways/COOP/            its token, and all that it writes
+//! ROOT/NAME/cooperatives/COOP.key     the only keys that it has
+//! ROOT/NAME/gateways/COOP/            a cooperative's token, and all that is written for it
 //! ```
 
 use std::{
     cell::{Cell, RefCell},
+    collections::BTreeMap,
     fs::{self, File},
     net::{IpAddr, SocketAddr},
     path::{Path, PathBuf},
@@ -49,12 +50,12 @@ impl Launcher<'_> {
         Ok(Address { authority: format!("{host}:{port}"), token })
     }
 
-    /// Starts a gateway with an empty disk.
-    pub fn launch(&self, name: &str, cooperative: u32, port: u16) -> Result<Gateway> {
+    /// Starts one gateway for these cooperatives, with an empty disk.
+    pub fn launch(&self, name: &str, cooperatives: &[u32], port: u16) -> Result<Gateway> {
         let folder = self.root.join(name);
+        let address = |&it| Ok((it, self.address(it, "127.0.0.1", port)?));
         let gateway = Gateway {
-            cooperative,
-            address: self.address(cooperative, "127.0.0.1", port)?,
+            addresses: cooperatives.iter().map(address).collect::<Result<_>>()?,
             listen: SocketAddr::new(self.ip, port),
             binary: self.subject.build.tallyport(),
             network: self.subject.path.clone(),
@@ -71,9 +72,8 @@ impl Launcher<'_> {
 
 /// A gateway, which may be stopped. When this is dropped its process and its disk are gone.
 pub struct Gateway {
-    pub cooperative: u32,
-    /// Where this machine reaches it.
-    pub address: Address,
+    /// Where this machine reaches each of its cooperatives.
+    pub addresses: BTreeMap<u32, Address>,
     listen: SocketAddr,
     binary: PathBuf,
     network: PathBuf,
@@ -89,7 +89,7 @@ impl Gateway {
     pub fn start(&self) -> Result<()> {
         let log = File::options().create(true).append(true).open(&self.log)?;
         let mut command = tether::command(&self.binary, NICENESS)?;
-        command.args(["gateway", "--plain-http", "--as", &self.cooperative.to_string()]);
+        command.args(["gateway", "--plain-http", "--as", &self.cooperatives()]);
         command.args(["--listen", &self.listen.to_string(), "--dir"]).arg(&self.folder);
         self.child.replace(Some(command.stdout(Stdio::null()).stderr(log).spawn()?));
         Ok(())
@@ -116,17 +116,19 @@ impl Gateway {
 
     /// Gives a gateway that is stopped a new disk, with only what an operator would put there.
     pub fn wipe(&self) -> Result<()> {
-        let own = self.folder.join(format!("gateways/{}", self.cooperative));
         let furnish = || {
             if self.folder.exists() {
                 fs::remove_dir_all(&self.folder)?;
             }
             fs::create_dir_all(self.folder.join("cooperatives"))?;
-            for file in [Path::new(MANIFEST), &key_file(self.cooperative)] {
-                fs::copy(self.network.join(file), self.folder.join(file))?;
+            let copy = |file: &Path| fs::copy(self.network.join(file), self.folder.join(file));
+            for (&cooperative, Address { token, .. }) in &self.addresses {
+                let own = self.folder.join(format!("gateways/{cooperative}"));
+                copy(&key_file(cooperative))?;
+                fs::create_dir_all(&own)?;
+                fs::write(own.join("spend.token"), token)?;
             }
-            fs::create_dir_all(&own)?;
-            fs::write(own.join("spend.token"), &self.address.token)
+            copy(Path::new(MANIFEST)).map(drop)
         };
         furnish().with_context(|| format!("cannot write {}", self.folder.display()))
     }
@@ -135,8 +137,14 @@ impl Gateway {
     pub fn exit(&self) -> Option<String> {
         let status = self.child.borrow_mut().as_mut()?.try_wait().ok()??;
         let log = fs::read_to_string(&self.log).unwrap_or_default();
-        let (cooperative, last_words) = (self.cooperative, log.lines().last().unwrap_or_default());
+        let (cooperative, last_words) =
+            (self.cooperatives(), log.lines().last().unwrap_or_default());
         Some(format!("the gateway of cooperative {cooperative} ended with {status}: {last_words}"))
+    }
+
+    /// With commas between them.
+    fn cooperatives(&self) -> String {
+        Vec::from_iter(self.addresses.keys().map(u32::to_string)).join(",")
     }
 
     pub fn port(&self) -> u16 {

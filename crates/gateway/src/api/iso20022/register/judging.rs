@@ -132,7 +132,7 @@ pub async fn answer(
 impl Call<'_> {
     /// Whether an id is older than the register's period.
     fn is_old(&self, id: RequestId) -> bool {
-        let latest = self.gateway.dispatcher.client.latest(self.gateway.shard);
+        let latest = self.gateway.dispatcher.client.latest(self.gateway.shard());
         latest.is_some_and(|it| id.time_ms() + PERIOD_MS <= it.header.time_ms)
     }
 
