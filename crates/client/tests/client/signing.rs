@@ -45,6 +45,22 @@ async fn a_malformed_request_or_a_missing_key_is_named() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_handle_for_one_cooperative_has_no_use_of_the_clients_other_keys() {
+    let stage = Stage::new();
+    let (own, others) = (stage.client.only_for(CooperativeId(2)), stage.transfer(&[1]));
+    let refusals = [
+        own.sign(transfer(&[2, 0], 2)).unwrap_err(),
+        own.submit(others.clone()).await.unwrap_err(),
+        own.lookup(others.request.key).await.unwrap_err(),
+        own.balance(AccountId::new(0, 0)).await.unwrap_err(),
+        own.statement(CooperativeId(0), 0).await.unwrap_err(),
+    ];
+    assert!(refusals.iter().all(|it| matches!(it, Error::NoKey(CooperativeId(0)))), "{refusals:?}");
+    assert_eq!(stage.heard_after(100).await.0, []);
+    own.sign(transfer(&[2], 1)).unwrap();
+}
+
+#[tokio::test(start_paused = true)]
 async fn what_could_never_be_answered_is_not_sent() {
     let (shards, others) = (Shards::new(16), Stage::new().transfer(&[1]));
     let cooperatives = [(CooperativeId(1), shards.keyring.cooperatives[1].clone())].into();

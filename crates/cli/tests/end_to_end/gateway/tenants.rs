@@ -51,20 +51,6 @@ fn a_token_acts_for_its_own_cooperative_and_sees_nothing_of_another() {
 }
 
 #[test]
-fn a_cooperative_cannot_spend_with_the_key_of_one_that_shares_its_client() {
-    let scratch = Scratch::new();
-    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
-    let _gateway = Process::start(&scratch, "--as 1,3");
-    let [thief, victim] = [1, 3].map(|number| Caller::spending(&scratch, number));
-    let leg = |account, amount| json!({ "account": account, "amount": amount });
-    let theft = json!({ "debits": [leg("1:1", 1), leg("3:1", 99)], "credits": [leg("1:2", 100)] });
-    let open = thief.post("/v1/transfers", "theft", &theft).is(202);
-    assert_eq!(open["proposal"]["missing"], json!([3]));
-    assert_ne!(thief.post("/v1/signatures", "theft", &open["proposal"]).is(200)["cooperative"], 3);
-    assert_eq!(victim.balance("3:1"), OPENING);
-}
-
-#[test]
 fn a_payee_reads_what_the_same_process_has_confirmed_to_its_payer() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
