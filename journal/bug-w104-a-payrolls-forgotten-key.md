@@ -1,6 +1,6 @@
 # W104. `lookup` denied a paid payroll whose key was old
 
-**Status.** Fixed by [payrolls on once-keys](payrolls-on-once-keys.md). For a payroll that only 0.2.0 had run, `lookup` now exits 3 for any undecided key from before format 3.
+**Status.** Fixed by [payrolls on once-keys](payrolls-on-once-keys.md). For a payroll that only 0.2.0 had run, `lookup` now exits 3 for any undecided key from before format 3. Gateways and the console [still deny that one key](#what-gateways-cannot-tell).
 
 **Found by** an independent test, by a language model, from what [W56's fix](bug-w56-lookup-denies-a-payroll.md) had left. A payroll was first run when its cooperative had made 300,000 requests since its key's time. It paid.
 On another machine a `lookup` of the key exited 1, "never applied, and never will. Make a new one". See [the script](scripts/leads/lookup-denies-a-payrolls-old-key.sh).
@@ -21,3 +21,11 @@ A single transfer that is *sent* under such a key still ends as `too_late`. That
 A payroll that only 0.2.0 has run has neither a placeholder nor a note, until it is run again.
 
 An independent test, by a language model, read the additions to this fix and ran its script again. It found no fault, and tried no new case.
+
+## What gateways cannot tell
+
+A gateway that is asked for the `--key` of a payroll which only 0.2.0 ran, after home had forgotten that key's time, still says that no request had that id. That is true of the id, and misleads about the payroll. Two cures are left, and we took neither.
+
+- **Doubt every undecided id from before format 3,** as `lookup` does. No gateway of a network in format 2 could then certify any absence, and none ever could for those ids. Programs that settle their outbox by that answer would stop.
+  A gateway has never run a payroll, and its API does not offer to answer for one.
+- **Search the statement for the payroll's name.** Home forgets an id only after 262,144 later ones, so each such lookup would read at least that many entries, and none would be answered in time.

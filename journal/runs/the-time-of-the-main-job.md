@@ -4,3 +4,75 @@
 
 At the brief's size, through 400 gateways and between four sites, which phases does a transfer wait in, and are the machines then busy or idle?
 The simulator gives computing no time, and one machine of 32 cores cannot carry 280 replicas and 400 gateways, so only separate machines can say.
+
+## Before the redesign
+
+These are single runs of `66463cc`, which is `76339ac` with format 3. Times are in ms from the due time.
+
+**The typical transfer took 157 ms against a limit of 42, and the slowest 1% over 500 against 74. Replicas mostly waited, and gateways were busy.**
+
+| | Limit | No fault injected | Three faults | `national`, 100,000 a second |
+|---|--:|--:|--:|--:|
+| Half of the transfers | 42 | 157 | 146 | 213 |
+| 90% of the commits | | 268 | 249 | 739 |
+| 99% of the transfers | 74 | **509** | **499** | Never |
+| The last | | 1,979 | 1,827 | **11,484** |
+| Refused | 0 | 0.08% | 5 of 3 million | **18%** |
+| Replicas' CPU for a transfer, µs | 142 | 572 | 560 | 428 |
+| Gateways' | | 575 | 533 | 324 |
+| **Phases:** the typical transfer; the typical one that crosses shards; the slowest 1% | | | | |
+| The caller is late | 0 | 1; 1; 11 | 1; 1; 4 | 1; 1; 196 |
+| From there until home builds its block | 10 | 64; 66; **299** | 61; 63; **309** | 66; 65; **1,053** |
+| Home's consensus | 32 | 45; 44; 49 | 45; 44; 106 | 43; 43; 62 |
+| Until the last shard builds its block | 0 | 6; 20; 19 | 5; 18; 115 | 18; 18; 34 |
+| That shard's consensus | 32, if it crosses | 15; 46; 27 | 12; 46; 63 | 49; 49; 31 |
+| From there until the caller has its answer | 0 | 27; 28; **194** | 22; 23; 72 | 21; 20; **575** |
+| **A block's steps,** from the start of its building, on half of the replicas; on 90%; on the last | | | | |
+| The leader has executed it | 0 | 2; 4; 57 | 2; 4; 76 | 1; 3; 50 |
+| A follower has its plan | 10 | 14; 20; 352 | 14; 19; 8,119 | 13; 16; 113 |
+| The first vote is on disk | 11 | 17; 25; 545 | 16; 21; 1,395 | 14; 19; 143 |
+| It is notarized | 21 | 29; 36; 502 | 28; 33; 8,045 | 27; 31; 157 |
+| It is final | 32 | 43; 52; 546 | 43; 53; 8,602 | 40; 45; 199 |
+| **What a replica's next step needed,** % of the time | | | | |
+| Its slot, or the leader's plan | | 47 | 47 | 50 |
+| Others' votes | | 43 | 45 | 43 |
+| Its disk | | 7 | 5 | 5 |
+| Checking and executing a block | | 3 | 3 | 2 |
+| **The cores** of the replicas' machines; of the gateways', % | | | | |
+| Computing, in the product | | 16; 35 | 16; 33 | 15; 22 |
+| In the kernel for the product, mostly sending and syncing | | 6; 10 | 6; 8 | 4; 7 |
+| The tunnels between machines, the callers and the rest of the kernel | | 15; 19 | 16; 20 | 14; 16 |
+| Idle, with a disk to wait for | | 5; 3 | 4; 2 | 4; 3 |
+| Idle otherwise | | 49; 27 | 54; 35 | 61; 49 |
+| Steal time | | 8; 5 | 4; 1 | 3; 4 |
+| **Why the slowest 1% were slow,** % of them | | | | |
+| A view was lost or skipped before their block | | **54** | **79** | 0 |
+| The answer was slow | | **37** | 9 | 27 |
+| They were passed over by a block | | 9 | 5 | **68** |
+| Consensus was slow | | 0 | 6 | 0 |
+| A payer was on another shard | | 1 | 0 | 4 |
+
+### Why the last were last
+
+- **One slow machine made the tail, with no fault injected.** Its host took 3.2 of its 8 cores. Blocks were final there after 146 ms at the 90th percentile, and after about 50 on the others.
+  Its 18 replicas were slow but alive, so they went on leading and relaying proofs. We did not split the slowest transfers by that machine, so this is an inference.
+- **Gateways queue for cores that are a third idle.** Each of a machine's 50 gateways spent 20 to 60% of the time with a thread waiting for a core. All shards' blocks are in step, so all gateways wake together.
+- **With faults the tail is lost views.** The steps that took 8 s are those of the paused replicas themselves.
+- **The giant was refused beside idle cores.** It sent 33,000 a second, and 54% of that was refused, while its shard's blocks were as quick as any. Nine answers broke the 10 s.
+  This run had the default `stream_weight` and TCP buffers, which [the manual](../../docs/sizing.md#a-very-large-cooperative) says to raise for such a member. We did not trace which bound it met.
+
+So the work is to change how replicas coordinate (shorter slots, and no turns for slow leaders), and to give gateways less to do.
+
+## Method
+
+There were 24 virtual machines of 8 cores in four sites, 20 ms apart. 16 ran the 280 replicas, and 8 ran the gateways and their callers. They lack AVX-512, their speeds differ by up to a factor of two,
+and their traffic goes through tunnels on their own cores. Their clocks were set to within about 3 ms before each run. The checker found no violation but the nine late answers.
+
+- `clearing` ran at 50,000 a second for 60 s, in single calls, with seeds 6501 and 6502. `national` ran for 30 s with seed 6503, in batches, and the giant had three gateways.
+- **The three faults:** one machine's replicas were killed from 6 to 9 s, another's were paused from 20 to 23 s, and a whole site's from 30 to 38 s.
+- **The limit** on time counts only distance and two syncs of 1 ms. A request crosses once to its leader, and a block takes three crossings: its plan, and two rounds of votes. A transfer to another shard takes a second block.
+  Over 1% cross, so that is the limit of p99. The limit on CPU is that of a loop with the same packets, signatures, syncs and hashes and no rules, on a quicker processor than these.
+- **Phases and steps** are from [`scripts/timeline`](../../scripts/timeline), for commits after the first 2 s. A block counts as final once four replicas have it so. A typical figure is the mean between the 45th and 55th percentiles.
+  The cores' shares are from `/proc`, over the whole run.
+
+Three runs were lost to our own setup. The replicas refused data that had been copied from the machine that made their keys, and twice they refused to vote because we had reused the keys of a run before.
