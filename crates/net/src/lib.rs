@@ -6,6 +6,7 @@
 
 mod clock;
 mod credentials;
+mod events;
 pub mod names;
 mod setbacks;
 pub mod tcp;
@@ -13,10 +14,11 @@ pub mod tcp;
 use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
-use tallyport_protocol::{Contacts, CooperativeId, Enactment, Network, ReplicaId, ShardId};
+use tallyport_protocol::{Contacts, CooperativeId, Network, ReplicaId, ShardId};
 
 pub use clock::{Clock, CoreTimes, TokioClock, unix_ms};
 pub use credentials::{Credentials, CredentialsError};
+pub use events::{Event, Events};
 pub use setbacks::{Setback, Setbacks};
 
 /// The largest frame between replicas of one shard, or from a replica to a client.
@@ -62,26 +64,13 @@ impl Rights {
     }
 }
 
-/// What happens on the links.
-#[derive(Clone, Debug)]
-pub enum Event {
-    /// A client has connected. This comes before any of its frames.
-    Joined(ClientId, Rights),
-    /// A frame has arrived.
-    Frame(Peer, Bytes),
-    /// The link has closed or could not be opened, and frames for it may have been lost.
-    Left(Peer),
-    /// A replica with which no link could be opened has given this news, which may say why. It is not checked.
-    Amended(Box<Enactment>),
-}
-
-/// The events of all links. The queue is bounded: a reader that falls behind slows the senders.
-pub type Events = tokio::sync::mpsc::Receiver<Event>;
-
 /// The sending side of all links. No call waits.
-pub trait Links: Clone + Send + Sync + 'static {
+pub trait Links: Send + Sync + 'static {
     /// Queues a frame, dialling a replica if need be. Drops it if the link's queue is full.
     fn send(&self, to: Peer, frame: Bytes);
+
+    /// Writes what is queued now, for a caller that is about to be busy. Otherwise that is done once it waits.
+    fn flush(&self) {}
 
     /// Opens a link ahead of need.
     fn connect(&self, to: ReplicaId);

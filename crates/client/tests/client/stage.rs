@@ -129,7 +129,7 @@ impl Stage {
         let (network, rng) = (shards.network.clone(), StdRng::seed_from_u64(seed));
         let clock = TokioClock::default();
         let (client, driver) =
-            Client::over(network, credentials, config, wires.clone(), events, clock, rng);
+            Client::over(network, credentials, config, wires.clone(), events.into(), clock, rng);
         Self { client, shards, driver: tokio::spawn(driver), wires }
     }
 

@@ -72,7 +72,7 @@ const EVENTS: usize = 64;
 /// Makes a liar of a replica. Liars with the same `seed` pick the same victims.
 ///
 /// The returned future passes events on to the replica, and must be polled for as long as it runs.
-pub fn corrupt<L: Links>(
+pub fn corrupt<L: Links + Clone>(
     parts: Parts<L>,
     key: SecretKey,
     lies: Lies,
@@ -83,7 +83,8 @@ pub fn corrupt<L: Links>(
     let mut parts = parts.map_links(|links| LyingLinks { links, liar: liar.clone() });
     parts.proposer = Box::new(leader::LyingProposer(liar));
     let (heard, filtered) = mpsc::channel(EVENTS);
-    let listening = parts.links.clone().listen(mem::replace(&mut parts.events, filtered), heard);
+    let listening =
+        parts.links.clone().listen(mem::replace(&mut parts.events, filtered.into()), heard);
     let shell = select(listening.boxed(), parts.links.clone().release().boxed());
     (parts, shell.map(drop))
 }
@@ -156,6 +157,10 @@ impl<L: Links> LyingLinks<L> {
 impl<L: Links> Links for LyingLinks<L> {
     fn send(&self, to: Peer, frame: Bytes) {
         self.with_liar(|liar| liar.speak(to, &frame));
+    }
+
+    fn flush(&self) {
+        self.links.flush();
     }
 
     fn connect(&self, to: ReplicaId) {

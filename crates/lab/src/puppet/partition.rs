@@ -79,6 +79,10 @@ impl<L: Links> Links for CutLinks<L> {
         }
     }
 
+    fn flush(&self) {
+        self.links.flush();
+    }
+
     fn connect(&self, to: ReplicaId) {
         if self.reaches(to) {
             self.links.connect(to);

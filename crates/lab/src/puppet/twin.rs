@@ -85,7 +85,7 @@ pub fn overhear<L>(parts: &mut Parts<L>) {
 /// Shows `look` each event on its way to the replica, and returns a way to add more.
 fn tap<L>(parts: &mut Parts<L>, look: impl Fn(&Event) + Send + 'static) -> mpsc::Sender<Event> {
     let (heard, tapped) = mpsc::channel(EVENTS);
-    let (mut events, sender) = (mem::replace(&mut parts.events, tapped), heard.clone());
+    let (mut events, sender) = (mem::replace(&mut parts.events, tapped.into()), heard.clone());
     tokio::spawn(async move {
         while let Some(event) = events.recv().await {
             look(&event);

@@ -135,7 +135,7 @@ impl Wire {
                 Plug { number, contacts, identity, events, sessions: BTreeSet::new() },
             );
         });
-        (Socket { wire: self.clone(), host }, received)
+        (Socket { wire: self.clone(), host }, received.into())
     }
 
     /// Closes the links of a host's process. What it has sent still arrives.

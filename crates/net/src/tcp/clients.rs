@@ -22,9 +22,8 @@ use super::{
     Endpoint,
     connection::Connection,
     grants::{self, Grantor, Grantors},
-    inbox::Allowance,
+    jack::{Allowance, Jack},
     limits::{Limits, MAX_CLIENT_BACKLOG_BYTES, MAX_CLIENTS, MAX_CLIENTS_PER_GRANTOR, footprint},
-    outbox::Outbox,
 };
 use crate::{ClientId, Event, Peer, Rights, Setbacks};
 
@@ -41,7 +40,7 @@ pub struct Clients(Mutex<Seats>);
 struct Seats {
     next_id: u64,
     /// Each with its client's sponsor.
-    outboxes: BTreeMap<ClientId, (Grantor, Arc<Outbox>)>,
+    jacks: BTreeMap<ClientId, (Grantor, Arc<Jack>)>,
     /// Each with its link's wire.
     grantors: BTreeMap<ClientId, (Grantors, u8)>,
     taken: BTreeMap<Grantor, usize>,
@@ -56,7 +55,7 @@ impl Seats {
     /// Takes a seat from the sponsor that has the most, if it is fairer that `sponsor` have it.
     fn evict_for(&mut self, sponsor: Grantor) -> Option<()> {
         let mut held = BTreeMap::<Grantor, (usize, ClientId)>::new();
-        for (&id, (holder, _)) in &self.outboxes {
+        for (&id, (holder, _)) in &self.jacks {
             let (count, newest) = held.entry(*holder).or_insert((0, id));
             (*count, *newest) = (*count + 1, id);
         }
@@ -64,26 +63,26 @@ impl Seats {
         let (_, newest) = held.into_values().max().filter(|&(most, _)| most > own + 1)?;
         tracing::debug!("hung up on a client whose sponsor has the most seats");
         self.setbacks.dropped("client_unseated", 1);
-        self.outboxes.remove(&newest).map(|(_, outbox)| outbox.hang_up())
+        self.jacks.remove(&newest).map(|(_, jack)| jack.hang_up())
     }
 
     fn make_room(&mut self) {
         let (mut backlogs, mut shares) = (Vec::new(), BTreeMap::<Grantor, usize>::new());
-        for (sponsor, outbox) in self.outboxes.values() {
-            let Some(backlog) = outbox.backlog() else { continue };
+        for (sponsor, jack) in self.jacks.values() {
+            let Some(backlog) = jack.backlog() else { continue };
             *shares.entry(*sponsor).or_default() += backlog.bytes;
-            backlogs.push((sponsor, backlog, outbox));
+            backlogs.push((sponsor, backlog, jack));
         }
         let is_modest = |sponsor| shares[sponsor] <= SPONSOR_BACKLOG_BYTES;
         backlogs.sort_by_key(|&(sponsor, backlog, _)| (is_modest(sponsor), backlog.since));
         self.most_backlog_bytes = shares.values().sum();
-        for (_, backlog, outbox) in backlogs {
+        for (_, backlog, jack) in backlogs {
             if self.most_backlog_bytes <= KEPT_BACKLOG_BYTES {
                 return;
             }
             tracing::debug!(bytes = backlog.bytes, "hung up on a client that is slow to read");
             self.setbacks.dropped("client_slow_to_read", 1);
-            outbox.hang_up();
+            jack.hang_up();
             self.most_backlog_bytes -= backlog.bytes;
         }
     }
@@ -94,19 +93,14 @@ impl Clients {
         Self(Mutex::new(Seats { setbacks, ..Seats::default() }))
     }
 
-    /// A seated client's queue.
-    pub fn outbox(&self, id: ClientId) -> Option<Arc<Outbox>> {
-        self.0.lock().outboxes.get(&id).map(|(_, outbox)| outbox.clone())
-    }
-
     /// Queues a frame, if the client is seated.
     pub fn send(&self, id: ClientId, frame: Bytes) {
         let seats = &mut *self.0.lock();
-        let Some((_, outbox)) = seats.outboxes.get(&id) else {
+        let Some((_, jack)) = seats.jacks.get(&id) else {
             return seats.setbacks.dropped("link_down", 1);
         };
         seats.most_backlog_bytes += footprint(&frame);
-        outbox.push(frame);
+        jack.send(frame);
         if seats.most_backlog_bytes > MAX_CLIENT_BACKLOG_BYTES {
             seats.make_room();
         }
@@ -115,8 +109,8 @@ impl Clients {
     /// Charges a client's sponsor.
     pub fn slow(&self, id: ClientId, by: Duration) {
         let seats = self.0.lock();
-        if let Some((sponsor, _)) = seats.outboxes.get(&id) {
-            seats.allowances[sponsor].rate_limit.defer(by);
+        if let Some((sponsor, _)) = seats.jacks.get(&id) {
+            seats.allowances[sponsor].slow(by);
         }
     }
 
@@ -130,10 +124,10 @@ impl Clients {
     /// Hangs up on each client that a replaced key has vouched for, or that is too old for the format.
     pub fn unseat_outdated(&self, network: &Network) {
         let seats = self.0.lock();
-        for (id, (_, outbox)) in &seats.outboxes {
+        for (id, (_, jack)) in &seats.jacks {
             let (grantors, wire) = &seats.grantors[id];
             if is_outdated(grantors, *wire, network) {
-                outbox.hang_up();
+                jack.hang_up();
             }
         }
     }
@@ -142,32 +136,33 @@ impl Clients {
         &self,
         grantors: &Grantors,
         wire: u8,
-        Endpoint { identity, inbox, .. }: &Endpoint,
-    ) -> Option<(ClientId, Arc<Outbox>, Allowance)> {
+        Endpoint { identity, switchboard, .. }: &Endpoint,
+    ) -> Option<(ClientId, Arc<Jack>)> {
         let (mut seats, &sponsor) = (self.0.lock(), grantors.keys().next_back()?);
         let is_full = |grantor| seats.taken.get(grantor) == Some(&MAX_CLIENTS_PER_GRANTOR);
         // A key or the format may have changed while its grant was being checked.
         if grantors.keys().any(is_full) || is_outdated(grantors, wire, &identity.network) {
             return None;
         }
-        if seats.outboxes.len() == MAX_CLIENTS {
+        if seats.jacks.len() == MAX_CLIENTS {
             seats.evict_for(sponsor)?;
         }
         for &grantor in grantors.keys() {
             *seats.taken.entry(grantor).or_default() += 1;
         }
-        let outbox = Arc::new(Outbox::new(Limits::TO_CLIENT, seats.setbacks.clone()));
         let id = ClientId(seats.next_id);
         seats.next_id += 1;
-        seats.outboxes.insert(id, (sponsor, outbox.clone()));
+        let allowance =
+            seats.allowances.entry(sponsor).or_insert_with(|| Allowance::new(switchboard));
+        let jack = Jack::new(Peer::Client(id), Limits::TO_CLIENT, allowance.clone());
+        seats.jacks.insert(id, (sponsor, jack.clone()));
         seats.grantors.insert(id, (grantors.clone(), wire));
-        let allowance = seats.allowances.entry(sponsor).or_insert_with(|| inbox.allowance());
-        Some((id, outbox, allowance.clone()))
+        Some((id, jack))
     }
 
     fn unseat(&self, id: ClientId, grantors: &Grantors) {
         let mut seats = self.0.lock();
-        seats.outboxes.remove(&id);
+        seats.jacks.remove(&id);
         seats.grantors.remove(&id);
         for &grantor in grantors.keys() {
             seats.taken.entry(grantor).and_modify(|taken| *taken -= 1);
@@ -182,23 +177,20 @@ fn is_outdated(grantors: &Grantors, wire: u8, network: &Network) -> bool {
 
 /// Serves a client that has proved its rights, from `Joined` to `Left`.
 pub async fn serve(endpoint: Arc<Endpoint>, connection: Box<Connection>, grantors: Grantors) {
-    let Some((id, outbox, allowance)) =
-        endpoint.clients.seat(&grantors, connection.wire, &endpoint)
-    else {
+    let Some((id, jack)) = endpoint.clients.seat(&grantors, connection.wire, &endpoint) else {
         tracing::debug!("turned a client away: it has its share of the connections");
         // Its grant may have brought the news that those connections are a thief's.
         endpoint.clients.unseat_outdated(&endpoint.identity.network);
-        return endpoint.inbox.setbacks.refused("client_without_seat", 1);
+        return endpoint.switchboard.setbacks.refused("client_without_seat", 1);
     };
     if let Ok(connection) = connection.welcome().await {
-        let peer = Peer::Client(id);
-        allowance.report(Event::Joined(id, grants::rights(&grantors))).await;
+        jack.allowance.report(Event::Joined(id, grants::rights(&grantors))).await;
         tokio::select! {
             biased;
-            () = outbox.hung_up() => {}
-            () = connection.carry(peer, &outbox, &allowance) => {}
+            () = jack.hung_up() => {}
+            () = jack.carry(connection) => {}
         }
-        allowance.report(Event::Left(peer)).await;
+        jack.allowance.report(Event::Left(jack.peer)).await;
     }
     endpoint.clients.unseat(id, &grantors);
 }

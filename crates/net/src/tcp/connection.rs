@@ -1,17 +1,15 @@
-//! An authenticated connection, and the traffic on it.
+//! An authenticated connection, and the last steps of opening it.
 
-use std::{convert::Infallible, io};
+use std::io;
 
 use tallyport_protocol::PublicKey;
 use tokio::time::timeout;
 
 use super::{
-    inbox::Allowance,
     limits::OPENING_TIMEOUT,
-    outbox::Outbox,
     records::{Reader, Writer},
+    wire::Wire,
 };
-use crate::{Event, Peer};
 
 /// A connection whose handshake is done. Dropping it closes it.
 pub struct Connection {
@@ -38,34 +36,10 @@ impl Connection {
         Ok(self)
     }
 
-    /// Carries frames both ways until the connection fails. Neither way waits for the other.
-    pub async fn carry(mut self: Box<Self>, peer: Peer, outbox: &Outbox, allowance: &Allowance) {
-        let Self { reader, writer, .. } = &mut *self;
-        let Err(error) = tokio::select! {
-            biased;
-            ended = receive(reader, peer, outbox.limits().receive_bytes, allowance) => ended,
-            ended = send(writer, outbox) => ended,
-        };
-        tracing::debug!(?peer, %error, "a connection has closed");
-    }
-}
-
-async fn receive(
-    reader: &mut Reader,
-    peer: Peer,
-    max_bytes: usize,
-    allowance: &Allowance,
-) -> io::Result<Infallible> {
-    loop {
-        let frame = reader.frame(max_bytes, &allowance.rate_limit).await?;
-        allowance.report(Event::Frame(peer, frame)).await;
-    }
-}
-
-async fn send(writer: &mut Writer, outbox: &Outbox) -> io::Result<Infallible> {
-    loop {
-        outbox.woken().await;
-        writer.frames(&outbox.take()).await?;
-        outbox.written();
+    /// Takes the socket away from the runtime. Nothing has been read beyond the last note.
+    pub fn into_wire(self) -> io::Result<Wire> {
+        let Self { reader, writer, .. } = self;
+        let socket = reader.socket.reunite(writer.socket).expect("they are halves of one stream");
+        Ok(Wire::new(socket.into_std()?, reader.cipher, writer.cipher))
     }
 }

@@ -110,7 +110,7 @@ impl Grants {
             Grantor::Auditor | Grantor::Operator(_) => None,
         };
         writer.note(&encode(&(first, rekey))).await?;
-        writer.frames(std::slice::from_ref(&self.others)).await
+        writer.lone_frame(self.others.clone()).await
     }
 }
 

@@ -229,7 +229,7 @@ fn encrypt(
     Box::new(Connection {
         other,
         wire: wires[0].newest.min(wires[1].newest),
-        reader: Reader::new(read_half, cipher(incoming)),
-        writer: Writer::new(write_half, cipher(outgoing)),
+        reader: Reader { socket: read_half, cipher: cipher(incoming) },
+        writer: Writer { socket: write_half, cipher: cipher(outgoing) },
     })
 }

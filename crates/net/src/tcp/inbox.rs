@@ -1,107 +1,178 @@
-//! The way from all links to the one reader of [`Events`], bounded in bytes and fair.
+//! The way from all links to the one reader of [`Events`](crate::Events), bounded in bytes and fair.
 //!
-//! Each link has an [`Allowance`] of unread bytes. When that is spent the link stops reading, and TCP
-//! slows its sender. So however hard one link floods, it has at most one allowance, or one frame,
-//! waiting ahead of anyone else's.
-//!
-//! A channel counts messages, not bytes, and does not say whose message was read. So events wait in
-//! a line of our own, from which the [`Pump`] moves them to the channel, a little at a time.
+//! Events wait in one line, and each sender has a *share* of it. Once that is spent its further events are held
+//! back, its sockets are not read, and TCP slows it. So however hard a sender floods, it has at most one share and
+//! one frame ahead of anyone else's.
 
-use std::sync::Arc;
+use std::{collections::VecDeque, mem, task::Waker};
 
-use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore, mpsc},
-    task::coop,
-};
+use tokio::time::Instant;
 
 use super::{limits::footprint, rate_limit::RateLimit};
-use crate::{Event, Events, Setbacks};
+use crate::{Event, Peer, Setbacks};
 
-/// One link's share of the line. A larger frame takes all of it.
-const ALLOWANCE_BYTES: u32 = 128 << 10;
+/// One sender's share of the line.
+const SHARE_BYTES: usize = 128 << 10;
 
-/// The channel holds at most this many events, and this many bytes plus one frame.
-const CHANNEL_EVENTS: usize = 256;
-const CHANNEL_BYTES: usize = 1 << 20;
+/// The slots that the line keeps while it is empty.
+const IDLE_SLOTS: usize = 256;
 
-type Waiting = (Event, OwnedSemaphorePermit);
+/// Names a share. A replica has one, and so do all of a sponsor's clients together.
+#[derive(Clone, Copy)]
+pub struct ShareId(usize);
 
-/// Makes both ends of the line, and the channel beyond it.
-pub fn open() -> (Inbox, Pump, Events) {
-    let (back, front) = mpsc::unbounded_channel();
-    let (channel, events) = mpsc::channel(CHANNEL_EVENTS);
-    (Inbox { line: back, setbacks: Setbacks::default() }, Pump { line: front, channel }, events)
+/// The line, and the links that wait to add to it.
+pub struct Inbox {
+    line: VecDeque<(Event, ShareId)>,
+    shares: Vec<Share>,
+    /// The links that may have something to read, in the order of their turns.
+    due: VecDeque<Peer>,
+    /// Those that would be due, if their sender had not had its share of the time. Each with the end of its rest.
+    resting: Vec<(Instant, Peer)>,
+    reader: Option<Waker>,
+    has_reader: bool,
+    setbacks: Setbacks,
 }
 
-/// The back of the line, which is bounded by the allowances of those who join it.
-#[derive(Clone)]
-pub struct Inbox {
-    line: mpsc::UnboundedSender<Waiting>,
-    /// Those of all the links.
-    pub setbacks: Setbacks,
+struct Share {
+    /// What it has in the line.
+    bytes: usize,
+    /// What came in the read that spent it.
+    held: VecDeque<Event>,
+    /// The links that would be due, and the tasks that would report, if it were not spent.
+    links: Vec<Peer>,
+    tasks: Vec<Waker>,
+    rate_limit: RateLimit,
 }
 
 impl Inbox {
-    /// A new allowance, for one link or for several.
-    pub fn allowance(&self) -> Allowance {
-        let bytes = Arc::new(Semaphore::new(ALLOWANCE_BYTES as usize));
-        Allowance { inbox: self.clone(), bytes, rate_limit: RateLimit::new(self.setbacks.clone()) }
+    pub fn new(setbacks: Setbacks) -> Self {
+        let (line, shares, due, resting) = Default::default();
+        Self { line, shares, due, resting, reader: None, has_reader: true, setbacks }
     }
-}
 
-/// One link's right to report events. Clones share it.
-#[derive(Clone)]
-pub struct Allowance {
-    inbox: Inbox,
-    bytes: Arc<Semaphore>,
-    /// The time that reading for it has taken.
-    pub rate_limit: RateLimit,
-}
-
-impl Allowance {
-    /// Puts an event in line, once there is room for it.
-    pub async fn report(&self, event: Event) {
-        let bytes = cost(&event).min(ALLOWANCE_BYTES as usize) as u32;
-        let must_wait = self.bytes.available_permits() < bytes as usize;
-        self.inbox.setbacks.deferred("link_inbox_full", must_wait.into());
-        let room = self.bytes.clone().acquire_many_owned(bytes).await.expect("it is never closed");
-        // This fails only if nobody is listening, which is no reason to stop sending.
-        _ = self.inbox.line.send((event, room));
+    /// A share for one more sender. It lasts as long as the inbox.
+    pub fn add_share(&mut self) -> ShareId {
+        let (bytes, held, links, tasks) = Default::default();
+        let rate_limit = RateLimit::new(self.setbacks.clone());
+        self.shares.push(Share { bytes, held, links, tasks, rate_limit });
+        ShareId(self.shares.len() - 1)
     }
-}
 
-/// Moves events from the front of the line to the channel.
-pub struct Pump {
-    line: mpsc::UnboundedReceiver<Waiting>,
-    channel: mpsc::Sender<Event>,
-}
+    /// The time that reading for this sender has taken.
+    pub fn rate_limit(&self, id: ShareId) -> &RateLimit {
+        &self.shares[id.0].rate_limit
+    }
 
-impl Pump {
-    /// Runs until the [`Events`] are dropped.
-    ///
-    /// It yields only when the channel is full. With one task's usual share of a busy thread, it would
-    /// deliver less than all the other tasks ask for.
-    pub async fn run(mut self) {
-        let channel = self.channel.clone();
-        tokio::select! {
-            biased;
-            _ = coop::unconstrained(self.deliver()) => {}
-            () = channel.closed() => {}
+    pub fn is_spent(&self, id: ShareId) -> bool {
+        self.shares[id.0].bytes >= SHARE_BYTES
+    }
+
+    /// Puts an event in line, or holds it back. To bound what is held, start no read while the share is spent.
+    pub fn push(&mut self, id: ShareId, event: Event) {
+        if self.is_spent(id) {
+            self.setbacks.deferred("link_inbox_full", 1);
+            self.shares[id.0].held.push_back(event);
+        } else if self.has_reader {
+            self.shares[id.0].bytes += cost(&event);
+            self.line.push_back((event, id));
+            self.wake_reader();
         }
     }
 
-    async fn deliver(&mut self) -> Option<()> {
-        let mut bytes_since_empty = 0;
-        loop {
-            let (event, _room) = self.line.recv().await?;
-            if bytes_since_empty >= CHANNEL_BYTES {
-                // Every slot can be reserved only when the channel is empty.
-                drop(self.channel.reserve_many(CHANNEL_EVENTS).await.ok()?);
-                bytes_since_empty = 0;
-            }
-            bytes_since_empty += cost(&event);
-            self.channel.send(event).await.ok()?;
+    /// Takes the first in line. That may make links [due](Self::next_due).
+    pub fn pop(&mut self) -> Option<Event> {
+        let Some((event, id)) = self.line.pop_front() else {
+            self.line.shrink_to(IDLE_SLOTS);
+            return None;
+        };
+        let (was_spent, share) = (self.is_spent(id), &mut self.shares[id.0]);
+        share.bytes -= cost(&event);
+        while share.bytes < SHARE_BYTES
+            && let Some(held) = share.held.pop_front()
+        {
+            share.bytes += cost(&held);
+            self.line.push_back((held, id));
         }
+        if was_spent && share.bytes < SHARE_BYTES {
+            share.held = VecDeque::new();
+            self.due.extend(mem::take(&mut share.links));
+            mem::take(&mut share.tasks).into_iter().for_each(Waker::wake);
+        }
+        Some(event)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.line.is_empty()
+    }
+
+    /// Has the next event wake the reader.
+    pub fn await_event(&mut self, waker: &Waker) {
+        if !self.reader.as_ref().is_some_and(|it| it.will_wake(waker)) {
+            self.reader = Some(waker.clone());
+        }
+    }
+
+    pub fn wake_reader(&mut self) {
+        self.reader.take().into_iter().for_each(Waker::wake);
+    }
+
+    /// Has a task woken once this share is no longer spent.
+    pub fn await_room(&mut self, id: ShareId, waker: &Waker) {
+        let tasks = &mut self.shares[id.0].tasks;
+        if !tasks.iter().any(|it| it.will_wake(waker)) {
+            tasks.push(waker.clone());
+        }
+    }
+
+    /// Drops all events from now on. Having no reader is no reason to stop sending.
+    pub fn lose_reader(&mut self) {
+        self.has_reader = false;
+        while self.pop().is_some() {}
+    }
+
+    /// Gives a link a turn to be read, after those that have one.
+    pub fn make_due(&mut self, peer: Peer) {
+        self.due.push_back(peer);
+    }
+
+    /// How many links are due.
+    pub fn due_count(&self) -> usize {
+        self.due.len()
+    }
+
+    /// The link whose turn it is.
+    pub fn next_due(&mut self) -> Option<Peer> {
+        self.due.pop_front()
+    }
+
+    /// Whether a link whose turn has come may be read. If not, it is due again as soon as it may.
+    pub fn admits(&mut self, peer: Peer, id: ShareId, now: Instant) -> bool {
+        if self.is_spent(id) {
+            self.shares[id.0].links.push(peer);
+        } else if let Some(until) = self.rate_limit(id).rests_until(now) {
+            self.resting.push((until, peer));
+        } else {
+            return true;
+        }
+        false
+    }
+
+    /// Takes away the turn of a link that has closed.
+    pub fn forget(&mut self, peer: Peer, id: ShareId) {
+        self.due.retain(|&it| it != peer);
+        self.resting.retain(|&(_, it)| it != peer);
+        self.shares[id.0].links.retain(|&it| it != peer);
+    }
+
+    /// Makes the links due whose rest is over.
+    pub fn end_rests(&mut self, now: Instant) {
+        self.due.extend(self.resting.extract_if(.., |it| it.0 <= now).map(|(_, peer)| peer));
+    }
+
+    /// When the next rest is over.
+    pub fn next_rest_end(&self) -> Option<Instant> {
+        self.resting.iter().map(|&(until, _)| until).min()
     }
 }
 

@@ -22,13 +22,12 @@ use tokio::{
 };
 
 use super::{
-    coalescing::Coalescer,
     connection::Connection,
     handshake::Identity,
-    inbox::{Allowance, Inbox},
+    jack::{Allowance, Jack},
     limits::{Limits, OPENING_TIMEOUT},
-    outbox::Outbox,
     socket::probe_rarely,
+    switchboard::Switchboard,
 };
 use crate::{Event, Peer};
 
@@ -47,7 +46,7 @@ const MAX_ARRIVALS: usize = 4;
 
 /// How senders and the listener reach a link's task.
 pub struct LinkHandle {
-    pub outbox: Arc<Outbox>,
+    pub jack: Arc<Jack>,
     arrivals: mpsc::Sender<Box<Connection>>,
 }
 
@@ -63,31 +62,26 @@ pub fn spawn(
     tasks: &mut JoinSet<()>,
     identity: &Arc<Identity>,
     peer: ReplicaId,
-    inbox: &Inbox,
-    coalescer: &Coalescer,
+    switchboard: &Arc<Switchboard>,
 ) -> LinkHandle {
     let limits = match identity.replica() {
         Some(me) if me.shard == peer.shard => Limits::IN_SHARD,
         Some(_) => Limits::CROSS_SHARD,
         None => Limits::FROM_CLIENT,
     };
-    let outbox = Arc::new(Outbox::new(limits, inbox.setbacks.clone()));
+    let jack = Jack::new(Peer::Replica(peer), limits, Allowance::new(switchboard));
+    if identity.replica().is_some_and(|me| me.shard == peer.shard) {
+        switchboard.lock().urgent.push(jack.peer);
+    }
     let (offers, arrivals) = mpsc::channel(MAX_ARRIVALS);
-    let (identity, allowance) = (identity.clone(), inbox.allowance());
-    let coalescer =
-        identity.replica().is_none_or(|me| me.shard == peer.shard).then(|| coalescer.clone());
-    tasks
-        .spawn(Link { identity, peer, outbox: outbox.clone(), allowance, coalescer }.run(arrivals));
-    LinkHandle { outbox, arrivals: offers }
+    tasks.spawn(Link { identity: identity.clone(), peer, jack: jack.clone() }.run(arrivals));
+    LinkHandle { jack, arrivals: offers }
 }
 
 struct Link {
     identity: Arc<Identity>,
     peer: ReplicaId,
-    outbox: Arc<Outbox>,
-    allowance: Allowance,
-    /// Present if this link's frames wake a thread that coalesces its wake-ups.
-    coalescer: Option<Coalescer>,
+    jack: Arc<Jack>,
 }
 
 type Arrivals = mpsc::Receiver<Box<Connection>>;
@@ -97,7 +91,7 @@ impl Link {
         loop {
             let mut next = tokio::select! {
                 biased;
-                () = self.outbox.hung_up() => None,
+                () = self.jack.hung_up() => None,
                 connection = self.open(&mut arrivals) => Some(connection),
             };
             // One may have waited among the arrivals while its key lost this name.
@@ -106,7 +100,7 @@ impl Link {
             {
                 next = tokio::select! {
                     biased;
-                    () = self.outbox.hung_up() => None,
+                    () = self.jack.hung_up() => None,
                     successor = self.serve(connection, &mut arrivals) => successor,
                 };
                 self.report_left().await;
@@ -123,14 +117,14 @@ impl Link {
                 biased;
                 Some(arrival) = arrivals.recv() => Ok(Opened::Arrived(arrival)),
                 // Boxed, or every link would carry a handshake's state for life.
-                () = self.outbox.woken() => Box::pin(self.dial(arrivals)).await,
+                () = self.jack.wanted() => Box::pin(self.dial(arrivals)).await,
             };
             let arrival = match attempt {
                 Ok(Opened::Dialled(connection)) => return connection,
                 Ok(Opened::Arrived(arrival)) => Some(arrival),
                 Err(error) => {
                     tracing::debug!(peer = %self.peer, %error, "a dial has failed");
-                    self.outbox.clear();
+                    self.jack.clear();
                     self.report_left().await;
                     let arrival = self.rest(rest, arrivals).await;
                     rest = longest.min(rest * 2);
@@ -168,7 +162,7 @@ impl Link {
                 biased;
                 Some(arrival) = arrivals.recv() => return Some(arrival),
                 () = &mut over => return None,
-                () = self.outbox.woken() => self.outbox.clear(),
+                () = self.jack.wanted() => self.jack.clear(),
             }
             // A client has six other replicas to ask, and should not wait to find that it must.
             if self.identity.replica().is_none() {
@@ -183,18 +177,11 @@ impl Link {
         connection: Box<Connection>,
         arrivals: &mut Arrivals,
     ) -> Option<Box<Connection>> {
-        let peer = Peer::Replica(self.peer);
-        let mut closed = pin!(async {
-            let socket = connection.reader.socket();
-            if self.identity.replica().is_some_and(|me| me.shard != self.peer.shard) {
-                // Failing that, it is only probed too often.
-                _ = probe_rarely(socket);
-            }
-            let _urgent =
-                self.coalescer.as_ref().and_then(|coalescer| coalescer.watch(self.peer, socket));
-            connection.carry(peer, &self.outbox, &self.allowance).await;
-            self.outbox.clear();
-        });
+        if self.identity.replica().is_some_and(|me| me.shard != self.peer.shard) {
+            // Failing that, it is only probed too often.
+            _ = probe_rarely(connection.reader.socket.as_ref());
+        }
+        let mut closed = pin!(self.jack.carry(connection));
         loop {
             let mut welcome = tokio::select! {
                 biased;
@@ -212,7 +199,7 @@ impl Link {
     }
 
     async fn report_left(&self) {
-        self.allowance.report(Event::Left(Peer::Replica(self.peer))).await;
+        self.jack.allowance.report(Event::Left(self.jack.peer)).await;
     }
 }
 

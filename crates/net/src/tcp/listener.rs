@@ -84,7 +84,7 @@ impl Listener {
             Ok(None) => {}
             Err(error) => {
                 tracing::debug!(%error, "turned a stranger away");
-                self.endpoint.inbox.setbacks.refused("stranger_unproved", 1);
+                self.endpoint.switchboard.setbacks.refused("stranger_unproved", 1);
             }
         }
     }
@@ -100,7 +100,7 @@ impl Listener {
     fn evict_oldest(&mut self) {
         if let Some((_, greeting)) = self.strangers.pop_first() {
             greeting.abort();
-            self.endpoint.inbox.setbacks.dropped("too_many_strangers", 1);
+            self.endpoint.switchboard.setbacks.dropped("too_many_strangers", 1);
         }
     }
 }
@@ -113,7 +113,7 @@ async fn greet(endpoint: &Endpoint, stream: TcpStream) -> io::Result<Option<Clie
     tokio::select! {
         biased;
         name = endpoint.identity.name_of(&key) => {
-            endpoint.replicas.read()[&name].offer(connection);
+            endpoint.replicas.lock().links[&name].offer(connection);
             Ok(None)
         }
         grantors = grants::verify(&mut connection.reader, &endpoint.vetting, network, shard, &key) => {

@@ -16,21 +16,30 @@
 //!
 //! If that fails, the two ends tell each other of amendments, which may have changed their keys: news.rs.
 //!
-//! Each link has one task and one queue, so a peer that stops reading delays nobody else. All that
-//! is queued when the task runs leaves in one write. An open link has no timer, and no buffer while
-//! it is idle: the kernel's keepalive finds dead machines.
+//! Tasks open the connections (link.rs, listener.rs, clients.rs), and one switchboard then carries the frames of all:
+//!
+//! | File | Is about |
+//! |---|---|
+//! | `switchboard` | Which link is read or written next. Start here |
+//! | `reactor`, `driver` | Who waits for the sockets: a replica's own thread, or a task |
+//! | `inbox`, `rate_limit` | Each sender's share of the line of events, and of the time |
+//! | `outbox` | Each link's own queue, so that a peer that stops reading delays nobody else |
+//! | `wire`, `records` | The bytes |
+//!
+//! An open link has no timer, and no buffer while it is idle: the kernel's keepalive finds dead machines.
 //!
 //! Every task ends, and the port closes, once the [`Events`] and all clones of the [`TcpLinks`]
 //! have been dropped.
 
 mod cipher;
 mod clients;
-mod coalescing;
 mod connection;
+mod driver;
 mod grants;
 mod handshake;
 mod hello;
 mod inbox;
+mod jack;
 mod limits;
 mod link;
 mod listener;
@@ -38,33 +47,38 @@ mod news;
 mod outbox;
 mod port;
 mod rate_limit;
+mod reactor;
 mod records;
 mod socket;
+mod switchboard;
 mod vetting;
+mod wire;
 
 use std::{collections::BTreeMap, io, mem, sync::Arc, time::Duration};
 
 use bytes::Bytes;
-use parking_lot::{Mutex, RwLock};
+use parking_lot::Mutex;
 use tallyport_protocol::{Contacts, Network, PublicKey, ReplicaId, SecretKey};
-use tokio::{sync::mpsc, task::JoinSet};
+use tokio::{runtime::Handle, sync::mpsc, task::JoinSet, time::Instant};
 
+pub(crate) use self::jack::Ear;
 use self::{
     clients::Clients,
     grants::Grantor,
     handshake::{Identity, Role},
-    inbox::{Inbox, Pump},
+    jack::Allowance,
     link::LinkHandle,
     listener::Listener,
-    outbox::Outbox,
+    switchboard::Switchboard,
     vetting::Vetting,
 };
 pub use self::{
-    coalescing::Coalescer,
+    driver::Coalescer,
     hello::{Incompatible, probe},
     limits::MAX_CLIENTS_PER_GRANTOR,
     news::ask_for_news,
     port::Port,
+    reactor::Reactor,
 };
 use crate::{ClientId, Credentials, Events, Links, Peer, Rights, Setbacks};
 
@@ -91,14 +105,32 @@ pub async fn listen(
 ) -> Result<(TcpLinks, Events), ListenError> {
     let public = key.public();
     let entry = network.last_entry_of(&public).ok_or(ListenError::UnknownKey(public))?;
-    listen_at(&entry.address, network.clone(), key).await
+    let switchboard = Switchboard::new();
+    let mut tasks = JoinSet::new();
+    tasks.spawn(driver::run(switchboard.clone()));
+    open_port(&entry.address, network.clone(), key, switchboard, tasks).await
 }
 
-/// The same at an address that a later amendment has given it.
-pub async fn listen_at(
+/// The same at any address, such as one that a later amendment has given it, and for a reactor on the present thread
+/// to drive. The tasks that open connections run on the present runtime, which must have threads of its own.
+pub async fn listen_with_reactor(
     address: &str,
     network: Arc<Network>,
     key: SecretKey,
+) -> Result<(TcpLinks, Events, Reactor), ListenError> {
+    let switchboard = Switchboard::new();
+    let reactor = Reactor::new(switchboard.clone())
+        .map_err(|cause| ListenError::Bind { address: address.to_owned(), cause })?;
+    let (links, events) = open_port(address, network, key, switchboard, JoinSet::new()).await?;
+    Ok((links, events, reactor))
+}
+
+async fn open_port(
+    address: &str,
+    network: Arc<Network>,
+    key: SecretKey,
+    switchboard: Arc<Switchboard>,
+    mut tasks: JoinSet<()>,
 ) -> Result<(TcpLinks, Events), ListenError> {
     let public = key.public();
     let entry = network.last_entry_of(&public).ok_or(ListenError::UnknownKey(public))?;
@@ -106,11 +138,9 @@ pub async fn listen_at(
         .await
         .map_err(|cause| ListenError::Bind { address: address.to_owned(), cause })?;
     let role = Role::Replica(entry.id);
-
-    let (endpoint, mut tasks, pump, events) = Endpoint::new(network, key, role);
-    endpoint.coalescer.want();
+    let endpoint = Endpoint::new(network, key, role, switchboard, &mut tasks);
     tasks.spawn(Listener::new(socket, endpoint.clone()).run());
-    Ok((TcpLinks::new(endpoint, tasks, pump), events))
+    Ok(TcpLinks::new(endpoint, tasks))
 }
 
 /// Opens a client's links. It dials a replica when it first has something for it.
@@ -145,15 +175,16 @@ fn session<'a>(
 ) -> (TcpLinks, Events) {
     let key = SecretKey::generate(&mut rand::rng());
     let role = Role::Client(Arc::new(grants::sign(&network, grantors, &key.public())).into());
-    let (endpoint, tasks, pump, events) = Endpoint::new(network, key, role);
-    (TcpLinks::new(endpoint, tasks, pump), events)
+    let (switchboard, mut tasks) = (Switchboard::new(), JoinSet::new());
+    tasks.spawn(driver::run(switchboard.clone()));
+    TcpLinks::new(Endpoint::new(network, key, role, switchboard, &mut tasks), tasks)
 }
 
 /// What a client presents when it dials.
 #[derive(Clone)]
 pub struct Pass {
     identity: Arc<Identity>,
-    replicas: Arc<Replicas>,
+    switchboard: Arc<Switchboard>,
 }
 
 impl Pass {
@@ -162,7 +193,8 @@ impl Pass {
         if let Identity { network, key, role: Role::Client(grants), .. } = &*self.identity {
             let renewed = Arc::new(grants::sign(network, grantors(credentials), &key.public()));
             if mem::replace(&mut *grants.lock(), renewed.clone()).are_fewer_than(&renewed) {
-                self.replicas.read().values().for_each(|it| it.outbox.hang_up());
+                let peers = Vec::from_iter(self.switchboard.lock().links.keys().copied());
+                peers.into_iter().for_each(|peer| self.switchboard.hang_up(peer));
             }
         }
     }
@@ -171,17 +203,20 @@ impl Pass {
 /// One end of many links.
 struct Endpoint {
     identity: Arc<Identity>,
-    inbox: Inbox,
-    replicas: Arc<Replicas>,
-    /// The tasks of the links with shards that have been added since the start.
-    later_tasks: Mutex<JoinSet<()>>,
+    switchboard: Arc<Switchboard>,
+    replicas: Mutex<Replicas>,
+    runtime: Handle,
     clients: Clients,
     vetting: Vetting,
-    coalescer: Coalescer,
     follower: Mutex<Option<Follower>>,
 }
 
-type Replicas = RwLock<BTreeMap<ReplicaId, LinkHandle>>;
+/// The links to replicas, and their tasks.
+#[derive(Default)]
+struct Replicas {
+    links: BTreeMap<ReplicaId, LinkHandle>,
+    tasks: JoinSet<()>,
+}
 
 type Follower = Box<dyn FnMut(&Network) + Send>;
 
@@ -190,54 +225,53 @@ impl Endpoint {
         network: Arc<Network>,
         key: SecretKey,
         role: Role,
-    ) -> (Arc<Self>, JoinSet<()>, Pump, Events) {
+        switchboard: Arc<Switchboard>,
+        tasks: &mut JoinSet<()>,
+    ) -> Arc<Self> {
         socket::raise_file_limit();
         let (identity, errands) = Identity::new(network, key, role);
         let identity = Arc::new(identity);
-        let (inbox, pump, events) = inbox::open();
-        let (mut tasks, coalescer) = (JoinSet::new(), Coalescer::default());
         for errands in errands {
-            let (identity, allowance) = (identity.clone(), inbox.allowance());
+            let (identity, allowance) = (identity.clone(), Allowance::new(&switchboard));
             tasks.spawn(async move { news::run(&identity, errands, &allowance).await });
         }
-        let me = identity.replica();
-        let guests = me.iter().flat_map(|me| me.shard.replicas()).map(ReplicaId::guest);
-        let replicas = (identity.network.manifest().replicas.iter().map(|it| it.id).chain(guests))
-            .filter(|name| me != Some(name.seat()))
-            .map(|name| (name, link::spawn(&mut tasks, &identity, name, &inbox, &coalescer)))
-            .collect();
-        let (replicas, later_tasks) = (Arc::new(RwLock::new(replicas)), Mutex::default());
-        let clients = Clients::new(inbox.setbacks.clone());
-        let vetting = Vetting::new(inbox.setbacks.clone());
-        let endpoint = Self {
-            identity,
-            inbox,
-            replicas,
-            later_tasks,
-            clients,
-            vetting,
-            coalescer,
-            follower: None.into(),
-        };
-        (Arc::new(endpoint), tasks, pump, events)
+        let clients = Clients::new(switchboard.setbacks.clone());
+        let vetting = Vetting::new(switchboard.setbacks.clone());
+        let (runtime, (replicas, follower)) = (Handle::current(), Default::default());
+        let endpoint =
+            Self { identity, switchboard, replicas, runtime, clients, vetting, follower };
+        endpoint.add_links(&endpoint.identity.network);
+        Arc::new(endpoint)
     }
 
-    /// Makes the links with the shards that this network has added.
+    /// Starts an idle link to each of the network's replicas that has none.
     fn add_links(&self, network: &Network) {
-        let Self { identity, inbox, coalescer, .. } = self;
-        let (mut links, mut tasks) = (self.replicas.write(), self.later_tasks.lock());
-        let names = network.manifest().replicas.iter().map(|it| it.id);
-        for name in names.filter(|&it| identity.replica() != Some(it)) {
-            let spawn = || link::spawn(&mut tasks, identity, name, inbox, coalescer);
-            links.entry(name).or_insert_with(spawn);
+        let Self { identity, switchboard, .. } = self;
+        let (Replicas { links, tasks }, me) = (&mut *self.replicas.lock(), identity.replica());
+        let guests = me.iter().flat_map(|me| me.shard.replicas()).map(ReplicaId::guest);
+        let _runtime = self.runtime.enter();
+        for name in network.manifest().replicas.iter().map(|it| it.id).chain(guests) {
+            if me != Some(name.seat()) {
+                links
+                    .entry(name)
+                    .or_insert_with(|| link::spawn(tasks, identity, name, switchboard));
+            }
         }
     }
+}
 
-    fn with_outbox(&self, peer: Peer, act: impl FnOnce(&Outbox)) {
-        match peer {
-            Peer::Replica(id) => self.replicas.read().get(&id).map(|link| act(&link.outbox)),
-            Peer::Client(id) => self.clients.outbox(id).map(|outbox| act(&outbox)),
-        };
+/// An endpoint's tasks. Dropping it ends them, and the events.
+struct Running {
+    endpoint: Arc<Endpoint>,
+    _tasks: JoinSet<()>,
+}
+
+impl Drop for Running {
+    fn drop(&mut self) {
+        let board = &mut *self.endpoint.switchboard.lock();
+        self.endpoint.switchboard.flush(board);
+        board.has_ended = true;
+        board.inbox.wake_reader();
     }
 }
 
@@ -251,14 +285,15 @@ pub struct TcpLinks {
 }
 
 impl TcpLinks {
-    fn new(endpoint: Arc<Endpoint>, tasks: JoinSet<()>, pump: Pump) -> Self {
-        let (in_use, mut unused) = mpsc::channel(1);
+    fn new(endpoint: Arc<Endpoint>, tasks: JoinSet<()>) -> (Self, Events) {
+        let ((in_use, mut unused), switchboard) = (mpsc::channel(1), endpoint.switchboard.clone());
+        let running = Running { endpoint: endpoint.clone(), _tasks: tasks };
         tokio::spawn(async move {
-            pump.run().await;
             unused.recv().await;
-            drop(tasks);
+            drop(running);
         });
-        Self { endpoint, _in_use: in_use }
+        let events = Events::of_sockets(Ear { switchboard, _in_use: in_use.clone() });
+        (Self { endpoint, _in_use: in_use }, events)
     }
 
     /// Has `follower` see each network that the links [follow](Links::follow), before they do.
@@ -268,31 +303,34 @@ impl TcpLinks {
 
     /// What it presents, if it is a client's.
     pub fn pass(&self) -> Pass {
-        Pass { identity: self.endpoint.identity.clone(), replicas: self.endpoint.replicas.clone() }
+        let Endpoint { identity, switchboard, .. } = &*self.endpoint;
+        Pass { identity: identity.clone(), switchboard: switchboard.clone() }
     }
 
-    /// What the runtime's thread must wait on for [`Links::coalesce_wakeups`] to have any effect. A client must
-    /// ask for it before it dials.
+    /// What lets a client's thread sleep through all but these links.
     pub fn coalescer(&self) -> Coalescer {
-        self.endpoint.coalescer.want();
-        self.endpoint.coalescer.clone()
+        Coalescer(self.endpoint.switchboard.clone())
     }
 }
 
 impl Links for TcpLinks {
     fn send(&self, to: Peer, frame: Bytes) {
         match to {
-            Peer::Replica(_) => self.endpoint.with_outbox(to, |outbox| outbox.push(frame)),
+            Peer::Replica(_) => self.endpoint.switchboard.lock().send(to, Some(frame)),
             Peer::Client(id) => self.endpoint.clients.send(id, frame),
         }
     }
 
+    fn flush(&self) {
+        self.endpoint.switchboard.flush(&mut self.endpoint.switchboard.lock());
+    }
+
     fn connect(&self, to: ReplicaId) {
-        self.endpoint.with_outbox(Peer::Replica(to), Outbox::wake);
+        self.endpoint.switchboard.lock().send(Peer::Replica(to), None);
     }
 
     fn disconnect(&self, peer: Peer) {
-        self.endpoint.with_outbox(peer, Outbox::hang_up);
+        self.endpoint.switchboard.hang_up(peer);
     }
 
     fn slow(&self, client: ClientId, by: Duration) {
@@ -300,7 +338,8 @@ impl Links for TcpLinks {
     }
 
     fn coalesce_wakeups(&self, duration: Duration) {
-        self.endpoint.coalescer.set(duration);
+        self.endpoint.switchboard.lock().quiet_until =
+            (!duration.is_zero()).then(|| Instant::now() + duration);
     }
 
     fn follow(&self, contacts: &Contacts) {
@@ -311,10 +350,10 @@ impl Links for TcpLinks {
         clients.unseat_outdated(&identity.network);
         self.endpoint.add_links(contacts.network());
         let before = identity.contacts.send_replace(contacts.clone());
-        for (&name, link) in &*replicas.read() {
+        for (&name, link) in &replicas.lock().links {
             // A link that works is kept when only the address changes, since its replica may move later.
             if before.get(name).map(|it| it.key) != contacts.get(name).map(|it| it.key) {
-                link.outbox.hang_up();
+                link.jack.hang_up();
             }
         }
     }
@@ -324,7 +363,7 @@ impl Links for TcpLinks {
     }
 
     fn setbacks(&self) -> Setbacks {
-        self.endpoint.inbox.setbacks.clone()
+        self.endpoint.switchboard.setbacks.clone()
     }
 }
 

@@ -19,7 +19,7 @@ use tokio::{
 };
 
 use super::{
-    handshake::Identity, hello, inbox::Allowance, limits::OPENING_TIMEOUT, refused, socket,
+    handshake::Identity, hello, jack::Allowance, limits::OPENING_TIMEOUT, refused, socket,
 };
 use crate::{Event, names};
 

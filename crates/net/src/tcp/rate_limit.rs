@@ -8,7 +8,7 @@
 //!
 //! It goes by the clock and not by bytes, so that it also holds on a slow or a crowded machine.
 
-use std::{future::poll_fn, pin::pin, sync::Arc, time::Duration};
+use std::{future::poll_fn, pin::pin, time::Duration};
 
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep_until};
@@ -24,11 +24,10 @@ const BURST: Duration = Duration::from_millis(50);
 /// A shorter read is free: the thread is keeping up with that sender, and has turns for the others.
 const LONG_READ_BYTES: usize = 64 << 10;
 
-/// The time that one sender has had. Clones share it.
-#[derive(Clone)]
+/// The time that one sender has had.
 pub struct RateLimit {
     parts: u32,
-    spent_until: Arc<Mutex<Instant>>,
+    spent_until: Mutex<Instant>,
     setbacks: Setbacks,
 }
 
@@ -39,15 +38,14 @@ impl RateLimit {
 
     /// A limit with another share than one sender's.
     pub fn one_part_in(parts: u32, setbacks: Setbacks) -> Self {
-        Self { parts, spent_until: Arc::new(Mutex::new(Instant::now())), setbacks }
+        Self { parts, spent_until: Mutex::new(Instant::now()), setbacks }
     }
 
-    /// Charges for a read that has just ended, and waits until the sender may have another.
-    pub async fn pay(&self, bytes: usize, began: Instant) {
+    /// Charges for a read that has just ended.
+    pub fn pay(&self, bytes: usize, began: Instant) {
         if bytes >= LONG_READ_BYTES {
             self.charge(began);
         }
-        self.rest(began).await;
     }
 
     /// Charges for all the time that `work` has the thread, and not for its waits.
@@ -61,14 +59,18 @@ impl RateLimit {
         .await
     }
 
+    /// When the sender will be within its share, unless it is now. Asking counts as making it wait.
+    pub fn rests_until(&self, now: Instant) -> Option<Instant> {
+        let debt = self.spent_until.lock().saturating_duration_since(now);
+        let rest = debt.checked_sub(BURST * self.parts).filter(|it| !it.is_zero())?;
+        self.setbacks.deferred("link_over_share", 1);
+        Some(now + rest)
+    }
+
     /// Waits until the sender is within its share.
     pub async fn rest(&self, now: Instant) {
-        let (debt, credit) =
-            (self.spent_until.lock().saturating_duration_since(now), BURST * self.parts);
-        if debt > credit {
-            self.setbacks.deferred("link_over_share", 1);
-            // Boxed, or every link would carry a timer for life.
-            Box::pin(sleep_until(now + (debt - credit))).await;
+        if let Some(end) = self.rests_until(now) {
+            sleep_until(end).await;
         }
     }
 

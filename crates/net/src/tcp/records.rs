@@ -12,27 +12,16 @@
 //!
 //! The few messages that open a connection are *notes*: a record each, and not framed.
 
-use std::{
-    cell::RefCell,
-    collections::VecDeque,
-    future::poll_fn,
-    io, mem,
-    os::fd::{AsFd, BorrowedFd},
-    pin::Pin,
-    task::{Context, Poll, ready},
-};
+use std::{collections::VecDeque, io, mem};
 
 use bytes::Bytes;
 use tokio::{
-    io::{AsyncRead, AsyncReadExt, AsyncWriteExt, ReadBuf},
+    io::{AsyncReadExt, AsyncWriteExt},
     net::tcp::{OwnedReadHalf, OwnedWriteHalf},
-    task::yield_now,
-    time::Instant,
 };
 
 use super::{
     cipher::{Cipher, TAG_BYTES},
-    rate_limit::RateLimit,
     refused,
 };
 
@@ -41,16 +30,7 @@ const FRAME_PREFIX_BYTES: usize = size_of::<u32>();
 const MAX_PLAINTEXT_BYTES: usize = 16 << 10;
 
 /// About the most that one system call reads or writes.
-const BURST_BYTES: usize = 128 << 10;
-
-/// Beyond this much of a frame, or an eighth of the longest, other tasks have a turn between reads.
-/// Senders that never pause would otherwise each have the thread for a whole frame.
-const UNBROKEN_BYTES: usize = 1 << 20;
-
-thread_local! {
-    /// All connections read into one buffer, so that a quiet one holds none.
-    static SCRATCH: RefCell<Vec<u8>> = RefCell::new(vec![0; BURST_BYTES]);
-}
+pub const BURST_BYTES: usize = 128 << 10;
 
 /// Seals the record that begins at `start` and runs to the end of the buffer.
 fn seal(cipher: &mut Cipher, buffer: &mut Vec<u8>, start: usize) -> io::Result<()> {
@@ -67,17 +47,59 @@ fn sealed_bytes(prefix: [u8; RECORD_PREFIX_BYTES], max_bytes: usize) -> io::Resu
     if length <= max_bytes { Ok(length + TAG_BYTES) } else { Err(refused("a record is too long")) }
 }
 
-/// The sending half of a connection. It is of no use after an error or a cancelled call.
+/// Frames on their way into records.
+#[derive(Default)]
+pub struct Unsealed {
+    frames: VecDeque<Bytes>,
+    /// How much of the first, with its prefix, is in records already.
+    done: usize,
+}
+
+impl From<Vec<Bytes>> for Unsealed {
+    fn from(frames: Vec<Bytes>) -> Self {
+        Self { frames: frames.into(), done: 0 }
+    }
+}
+
+impl Unsealed {
+    pub fn is_empty(&self) -> bool {
+        self.frames.is_empty()
+    }
+
+    /// Replaces what `buffer` holds with the next burst of records. All are full, but for the very last.
+    pub fn seal_burst(&mut self, cipher: &mut Cipher, buffer: &mut Vec<u8>) -> io::Result<()> {
+        buffer.clear();
+        while !self.is_empty() && buffer.len() < BURST_BYTES {
+            let start = buffer.len();
+            buffer.extend_from_slice(&[0; RECORD_PREFIX_BYTES]);
+            let end = buffer.len() + MAX_PLAINTEXT_BYTES;
+            while let Some(frame) = self.frames.front().filter(|_| buffer.len() < end) {
+                let prefix = (frame.len() as u32).to_le_bytes();
+                let mut rest = match self.done.checked_sub(FRAME_PREFIX_BYTES) {
+                    Some(done) => &frame[done..],
+                    None => &prefix[self.done..],
+                };
+                let piece = take(&mut rest, end - buffer.len());
+                buffer.extend_from_slice(piece);
+                self.done += piece.len();
+                if self.done == FRAME_PREFIX_BYTES + frame.len() {
+                    self.frames.pop_front();
+                    self.done = 0;
+                }
+            }
+            seal(cipher, buffer, start)?;
+        }
+        Ok(())
+    }
+}
+
+/// The sending half of a connection that is being opened. It is of no use after an error or a cancelled call.
 pub struct Writer {
-    socket: OwnedWriteHalf,
-    cipher: Cipher,
+    pub socket: OwnedWriteHalf,
+    pub cipher: Cipher,
 }
 
 impl Writer {
-    pub fn new(socket: OwnedWriteHalf, cipher: Cipher) -> Self {
-        Self { socket, cipher }
-    }
-
     /// Writes a note.
     pub async fn note(&mut self, note: &[u8]) -> io::Result<()> {
         let mut buffer = [&[0; RECORD_PREFIX_BYTES], note].concat();
@@ -85,40 +107,15 @@ impl Writer {
         self.socket.write_all(&buffer).await
     }
 
-    /// Writes frames, with one system call for each burst.
-    pub async fn frames(&mut self, frames: &[Bytes]) -> io::Result<()> {
-        let total: usize = frames.iter().map(|frame| FRAME_PREFIX_BYTES + frame.len()).sum();
-        let mut buffer = Vec::with_capacity(wire_bytes(total.min(BURST_BYTES)));
-        let mut record = 0;
-        let mut unwritten = total;
-        for frame in frames {
-            for mut rest in [&(frame.len() as u32).to_le_bytes(), &frame[..]] {
-                while !rest.is_empty() {
-                    if buffer.len() == record {
-                        buffer.extend_from_slice(&[0; RECORD_PREFIX_BYTES]);
-                    }
-                    let room = record + RECORD_PREFIX_BYTES + MAX_PLAINTEXT_BYTES - buffer.len();
-                    let piece = take(&mut rest, room);
-                    buffer.extend_from_slice(piece);
-                    unwritten -= piece.len();
-                    if piece.len() == room || unwritten == 0 {
-                        seal(&mut self.cipher, &mut buffer, record)?;
-                        if buffer.len() >= BURST_BYTES || unwritten == 0 {
-                            self.socket.write_all(&buffer).await?;
-                            buffer.clear();
-                        }
-                        record = buffer.len();
-                    }
-                }
-            }
+    /// Writes a frame in records of its own.
+    pub async fn lone_frame(&mut self, frame: Bytes) -> io::Result<()> {
+        let (mut unsealed, mut buffer) = (Unsealed::from(vec![frame]), Vec::new());
+        while !unsealed.is_empty() {
+            unsealed.seal_burst(&mut self.cipher, &mut buffer)?;
+            self.socket.write_all(&buffer).await?;
         }
         Ok(())
     }
-}
-
-fn wire_bytes(plaintext_bytes: usize) -> usize {
-    let records = plaintext_bytes.div_ceil(MAX_PLAINTEXT_BYTES);
-    plaintext_bytes + records * (RECORD_PREFIX_BYTES + TAG_BYTES)
 }
 
 /// Splits off up to `count` bytes.
@@ -128,24 +125,13 @@ fn take<'a>(bytes: &mut &'a [u8], count: usize) -> &'a [u8] {
     head
 }
 
-/// The receiving half of a connection. It is of no use after an error.
+/// The receiving half of a connection that is being opened. It is of no use after an error.
 pub struct Reader {
-    socket: OwnedReadHalf,
-    cipher: Cipher,
-    /// The start of a record whose end has not arrived.
-    partial_record: Vec<u8>,
-    assembler: Assembler,
+    pub socket: OwnedReadHalf,
+    pub cipher: Cipher,
 }
 
 impl Reader {
-    pub fn new(socket: OwnedReadHalf, cipher: Cipher) -> Self {
-        Self { socket, cipher, partial_record: Vec::new(), assembler: Assembler::default() }
-    }
-
-    pub fn socket(&self) -> BorrowedFd<'_> {
-        self.socket.as_ref().as_fd()
-    }
-
     /// Reads a note of at most `max_bytes`, and nothing beyond it.
     pub async fn note(&mut self, max_bytes: usize) -> io::Result<Vec<u8>> {
         let mut prefix = [0; RECORD_PREFIX_BYTES];
@@ -172,43 +158,41 @@ impl Reader {
         }
         Ok(frame.split_off(FRAME_PREFIX_BYTES))
     }
+}
 
-    /// Reads the next frame. One longer than `max_bytes` is an error.
-    pub async fn frame(&mut self, max_bytes: usize, rate_limit: &RateLimit) -> io::Result<Bytes> {
-        loop {
-            if let Some(frame) = self.assembler.pop() {
-                return Ok(frame);
-            }
-            if self.assembler.body.len() > UNBROKEN_BYTES.min(max_bytes / 8) {
-                yield_now().await;
-            }
-            let read = poll_fn(|cx| {
-                let began = Instant::now();
-                let read =
-                    SCRATCH.with_borrow_mut(|scratch| self.poll_read(cx, scratch, max_bytes));
-                read.map_ok(|bytes| (bytes, began))
-            });
-            let (bytes, began) = read.await?;
-            rate_limit.pay(bytes, began).await;
-        }
+/// Makes frames of the bytes that arrive. It is of no use after an error.
+pub struct Opener {
+    cipher: Cipher,
+    /// The start of a record whose end has not arrived.
+    partial_record: Vec<u8>,
+    assembler: Assembler,
+}
+
+impl Opener {
+    pub fn new(cipher: Cipher) -> Self {
+        Self { cipher, partial_record: Vec::new(), assembler: Assembler::default() }
     }
 
-    /// Reads once, opens every record that is then whole, and returns how many bytes came.
-    fn poll_read(
-        &mut self,
-        cx: &mut Context<'_>,
-        scratch: &mut [u8],
-        max_frame_bytes: usize,
-    ) -> Poll<io::Result<usize>> {
-        let kept = self.partial_record.len();
-        let mut space = ReadBuf::new(&mut scratch[kept..]);
-        ready!(Pin::new(&mut self.socket).poll_read(cx, &mut space))?;
-        let arrived = space.filled().len();
-        if arrived == 0 {
-            return Poll::Ready(Err(io::ErrorKind::UnexpectedEof.into()));
-        }
-        scratch[..kept].copy_from_slice(&self.partial_record);
+    /// How much has been opened of a frame that is not whole.
+    pub fn partial_bytes(&self) -> usize {
+        self.assembler.body.len()
+    }
 
+    /// The part of `scratch` that the next bytes must be read into.
+    pub fn space_in<'a>(&self, scratch: &'a mut [u8]) -> &'a mut [u8] {
+        &mut scratch[self.partial_record.len()..]
+    }
+
+    /// Opens every record that is whole now that so many bytes have arrived there, and hands over each frame that is.
+    pub fn open(
+        &mut self,
+        scratch: &mut [u8],
+        arrived: usize,
+        max_frame_bytes: usize,
+        mut take: impl FnMut(Bytes),
+    ) -> io::Result<()> {
+        let kept = self.partial_record.len();
+        scratch[..kept].copy_from_slice(&self.partial_record);
         let mut rest = &mut scratch[..kept + arrived];
         while let Some(&prefix) = rest.first_chunk() {
             let length = RECORD_PREFIX_BYTES + sealed_bytes(prefix, MAX_PLAINTEXT_BYTES)?;
@@ -217,11 +201,11 @@ impl Reader {
             }
             let (record, tail) = rest.split_at_mut(length);
             let plaintext = self.cipher.open(&mut record[RECORD_PREFIX_BYTES..])?;
-            self.assembler.feed(plaintext, max_frame_bytes)?;
+            self.assembler.feed(plaintext, max_frame_bytes, &mut take)?;
             rest = tail;
         }
         self.partial_record = rest.to_vec();
-        Poll::Ready(Ok(arrived))
+        Ok(())
     }
 }
 
@@ -231,17 +215,18 @@ struct Assembler {
     prefix: [u8; FRAME_PREFIX_BYTES],
     prefix_filled: usize,
     body: Vec<u8>,
-    whole: VecDeque<Bytes>,
 }
 
 impl Assembler {
     /// A frame is given at most this many times the memory that has arrived for it.
     const GROWTH: usize = 4;
 
-    /// The slots for whole frames that are kept between bursts.
-    const IDLE_SLOTS: usize = 16;
-
-    fn feed(&mut self, mut plaintext: &[u8], max_bytes: usize) -> io::Result<()> {
+    fn feed(
+        &mut self,
+        mut plaintext: &[u8],
+        max_bytes: usize,
+        whole: &mut impl FnMut(Bytes),
+    ) -> io::Result<()> {
         while !plaintext.is_empty() {
             let piece = take(&mut plaintext, FRAME_PREFIX_BYTES - self.prefix_filled);
             self.prefix[self.prefix_filled..][..piece.len()].copy_from_slice(piece);
@@ -261,17 +246,10 @@ impl Assembler {
             }
             self.body.extend_from_slice(piece);
             if arrived == length {
-                self.whole.push_back(mem::take(&mut self.body).into());
+                whole(mem::take(&mut self.body).into());
                 self.prefix_filled = 0;
             }
         }
         Ok(())
-    }
-
-    fn pop(&mut self) -> Option<Bytes> {
-        if self.whole.is_empty() {
-            self.whole.shrink_to(Self::IDLE_SLOTS);
-        }
-        self.whole.pop_front()
     }
 }

@@ -1,6 +1,6 @@
 //! Sockets and their options.
 
-use std::{io, net::SocketAddr, os::fd::BorrowedFd, time::Duration};
+use std::{io, net::SocketAddr, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -84,8 +84,8 @@ pub fn tune(stream: &TcpStream) -> io::Result<()> {
 }
 
 /// Leaves it mostly to a connection's frames to find out that the other machine has fallen silent.
-pub fn probe_rarely(socket: BorrowedFd<'_>) -> io::Result<()> {
-    SockRef::from(&socket).set_tcp_keepalive(&TcpKeepalive::new().with_time(RARE_PROBE_AFTER))
+pub fn probe_rarely(stream: &TcpStream) -> io::Result<()> {
+    SockRef::from(stream).set_tcp_keepalive(&TcpKeepalive::new().with_time(RARE_PROBE_AFTER))
 }
 
 /// Lets the process open as many files as it may. The usual 1,024 would not even hold the strangers.

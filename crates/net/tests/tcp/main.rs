@@ -2,7 +2,6 @@
 
 mod attacks;
 mod clients;
-mod coalescing;
 mod fixture;
 mod floods;
 mod grants;
@@ -10,6 +9,7 @@ mod hello;
 mod impostor;
 mod names;
 mod old_disks;
+mod reactor;
 mod redialling;
 mod replicas;
 mod silence;

@@ -2,18 +2,18 @@
 
 pub mod upgrade;
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::Deref, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use bytes::Bytes;
 use parking_lot::Mutex;
 use strum::{EnumDiscriminants, FromRepr};
 use tallyport_archive::history::{Custody, Piece, Progress};
-use tallyport_net::{ClientId, Links, Peer, Rights, Setbacks};
+use tallyport_net::{ClientId, Links, Peer};
 use tallyport_protocol::{
-    Block, BlockDecisions, Certificate, CertifiedBooks, Contacts, CooperativeId, DecisionProof,
-    Digest, Enactment, Evidence, Finality, Frame, Header, Jump, Nonce, REPLICAS, RekeyNews,
-    ReplicaId, RequestKey, ShardId, SignedRequest, SignedVote, Slice, SliceProof, Step, Tags,
+    Block, BlockDecisions, Certificate, CertifiedBooks, CooperativeId, DecisionProof, Digest,
+    Enactment, Evidence, Finality, Frame, Header, Jump, Nonce, REPLICAS, RekeyNews, ReplicaId,
+    RequestKey, ShardId, SignedRequest, SignedVote, Slice, SliceProof, Step, Tags,
     catalog::Index,
     encode,
     wire::{Chunk, ChunkRequest, ToClient},
@@ -258,42 +258,21 @@ impl Traffic {
 pub(crate) struct Post {
     me: ReplicaId,
     sent: Arc<Mutex<Traffic>>,
-    send: Arc<dyn Fn(Peer, Bytes) + Send + Sync>,
-    connect: Arc<dyn Fn(ReplicaId) + Send + Sync>,
-    disconnect: Arc<dyn Fn(Peer) + Send + Sync>,
-    follow: Arc<dyn Fn(Contacts) + Send + Sync>,
-    slow: Arc<dyn Fn(ClientId, Duration) + Send + Sync>,
-    coalesce_wakeups: Arc<dyn Fn(Duration) + Send + Sync>,
-    older_clients: Arc<dyn Fn(u8) -> Rights + Send + Sync>,
-    setbacks: Setbacks,
+    links: Arc<dyn Links>,
+}
+
+/// All but sending is left to the links.
+impl Deref for Post {
+    type Target = dyn Links;
+
+    fn deref(&self) -> &Self::Target {
+        &*self.links
+    }
 }
 
 impl Post {
     pub fn new(me: ReplicaId, links: impl Links) -> Self {
-        let (sender, dialler, slower) = (links.clone(), links.clone(), links.clone());
-        let sent = Arc::<Mutex<Traffic>>::default();
-        let count = sent.clone();
-        let send = Arc::new(move |to, frame: Bytes| {
-            let mut count = count.lock();
-            (count.frames, count.bytes) = (count.frames + 1, count.bytes + frame.len() as u64);
-            drop(count);
-            sender.send(to, frame);
-        });
-        let (follower, lister, closer) = (links.clone(), links.clone(), links.clone());
-        let connect = Arc::new(move |to| dialler.connect(to));
-        let slow = Arc::new(move |client, by| slower.slow(client, by));
-        Self {
-            me,
-            sent,
-            send,
-            connect,
-            slow,
-            older_clients: Arc::new(move |wire| lister.older_clients(wire)),
-            setbacks: links.setbacks(),
-            disconnect: Arc::new(move |peer| closer.disconnect(peer)),
-            follow: Arc::new(move |contacts| follower.follow(&contacts)),
-            coalesce_wakeups: Arc::new(move |duration| links.coalesce_wakeups(duration)),
-        }
+        Self { me, sent: Arc::default(), links: Arc::new(links) }
     }
 
     /// All that has been sent so far.
@@ -301,43 +280,15 @@ impl Post {
         *self.sent.lock()
     }
 
-    /// See [`Links::connect`].
-    pub fn connect(&self, to: ReplicaId) {
-        (self.connect)(to);
-    }
-
-    /// See [`Links::disconnect`].
-    pub fn disconnect(&self, peer: Peer) {
-        (self.disconnect)(peer);
-    }
-
-    /// See [`Links::setbacks`].
-    pub fn setbacks(&self) -> Setbacks {
-        self.setbacks.clone()
-    }
-
-    /// See [`Links::follow`].
-    pub fn follow(&self, contacts: Contacts) {
-        (self.follow)(contacts);
-    }
-
-    /// See [`Links::slow`].
-    pub fn slow(&self, client: ClientId, by: Duration) {
-        (self.slow)(client, by);
-    }
-
-    /// See [`Links::coalesce_wakeups`].
-    pub fn coalesce_wakeups(&self, duration: Duration) {
-        (self.coalesce_wakeups)(duration);
-    }
-
-    /// See [`Links::older_clients`].
-    pub fn older_clients(&self, wire: u8) -> Rights {
-        (self.older_clients)(wire)
+    fn send(&self, to: Peer, frame: Bytes) {
+        let mut sent = self.sent.lock();
+        (sent.frames, sent.bytes) = (sent.frames + 1, sent.bytes + frame.len() as u64);
+        drop(sent);
+        self.links.send(to, frame);
     }
 
     pub fn to_client(&self, client: ClientId, message: &ToClient) {
-        (self.send)(Peer::Client(client), encode(message).into());
+        self.send(Peer::Client(client), encode(message).into());
     }
 
     pub fn deliver(&self, envelopes: impl IntoIterator<Item = Envelope>) {
@@ -346,8 +297,9 @@ impl Post {
                 Envelope::Peers(indices, message) => self.to_peers(indices, &message),
                 Envelope::Shard(message) => self.to_shard(&message),
                 Envelope::Outsiders(shard, indices, message) => {
+                    let frame = Bytes::from(encode(&message));
                     for index in indices {
-                        (self.send)(Peer::Replica(shard.replica(index)), encode(&message).into());
+                        self.send(Peer::Replica(shard.replica(index)), frame.clone());
                     }
                 }
                 Envelope::Client(client, message) => self.to_client(client, &message),
@@ -359,13 +311,13 @@ impl Post {
     pub fn to_peers(&self, indices: impl IntoIterator<Item = u8>, message: &PeerMessage) {
         let frame = Bytes::from(encode(message));
         for index in indices.into_iter().filter(|&index| index != self.me.index) {
-            (self.send)(Peer::Replica(self.me.shard.replica(index)), frame.clone());
+            self.send(Peer::Replica(self.me.shard.replica(index)), frame.clone());
         }
     }
 
     /// Sends a peer a message that is encoded already.
     pub fn encoded_to_peer(&self, index: u8, frame: Vec<u8>) {
-        (self.send)(Peer::Replica(self.me.shard.replica(index)), frame.into());
+        self.send(Peer::Replica(self.me.shard.replica(index)), frame.into());
     }
 
     /// Sends to the rest of our own shard.

@@ -66,7 +66,7 @@ impl Node {
             term::start_of(known_view),
         ));
         if mem::replace(&mut self.term.linked, linked) != linked {
-            self.post.follow(Contacts::of_replica(
+            self.post.follow(&Contacts::of_replica(
                 network.clone(),
                 self.host.me,
                 &self.host.key,

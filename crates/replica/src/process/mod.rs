@@ -15,21 +15,24 @@ use std::{
     fs,
     io::Write,
     os::unix::fs::OpenOptionsExt,
+    panic::AssertUnwindSafe,
     path::{Path, PathBuf},
-    sync::{Arc, OnceLock},
+    pin::pin,
+    sync::Arc,
     time::Duration,
 };
 
+use futures::FutureExt;
 use rustix::process::{getpid, getpriority_process, setpriority_process};
 use serde::{Deserialize, Serialize};
 use tallyport_archive::{Archive, Location, Store, open_store};
 use tallyport_net::{
     Links, TokioClock,
-    tcp::{self, Coalescer, TcpLinks},
+    tcp::{self, TcpLinks},
 };
 use tallyport_protocol::{Network, Opening, OpeningBalances, ReplicaId, SecretKey, TagKeys};
 use tallyport_store::{Disk, FileDisk};
-use tokio::signal::unix::{SignalKind, signal};
+use tokio::signal::unix::{Signal, SignalKind, signal};
 
 pub use self::{marker_file::LINEAGE, whereabouts::Whereabouts};
 use self::{marker_file::MarkerFile, monitor::Monitor};
@@ -102,7 +105,7 @@ pub fn provision(folder: &Path, key: &SecretKey) -> Result<(), Error> {
     create("replica.toml", 0o644, toml::to_string(&settings).expect("settings are plain TOML"))?;
     let disk = Arc::new(FileDisk::open(folder.join("data"))?);
     // The caller's thread may have a runtime of its own.
-    let formatting = || Ok(runtime().build()?.block_on(format(disk, &settings.limits))?);
+    let formatting = || Ok(errands()?.block_on(format(disk, &settings.limits))?);
     std::thread::scope(|it| it.spawn(formatting).join()).expect("formatting does not panic")
 }
 
@@ -223,56 +226,57 @@ impl Folder {
             return Err(Error::Retired(id));
         }
         let disk = Arc::new(FileDisk::open(path.join("data"))?);
-        let coalescer = Arc::new(OnceLock::<Coalescer>::new());
-        let idle = coalescer.clone();
-        let background = background()?;
+        let (background, errands) = (background()?, errands()?);
         tallyport_protocol::threads::allow_workers();
-        let ended = runtime()
-            .on_thread_park(move || idle.get().into_iter().for_each(Coalescer::wait))
-            .build()?
-            .block_on(async {
-                let mut interrupt = signal(SignalKind::interrupt())?;
-                let mut terminate = signal(SignalKind::terminate())?;
-                let (links, events) =
-                    tcp::listen_at(&whereabouts.address, network.clone(), key.clone()).await?;
-                links.on_follow(move |network| whereabouts.follow(network));
-                let announce = || fs::write(path.join("pid"), format!("{}\n", std::process::id()));
-                let marker = MarkerFile::open(&path, &network, &key, announce)?;
-                _ = coalescer.set(links.coalescer());
-                let tag_keys = TagKeys::new(network.clone(), id, key.clone());
-                tokio::spawn(end_huge_pages());
-                tokio::spawn(dial_ahead(network.clone(), id, links.clone()));
-                let (asker, probes) = Probes::open();
-                let (is_making_room, stop) = (probes.is_making_room(), probes.stopper());
-                tokio::spawn(Monitor { me: id, asker, is_making_room }.run(monitor));
-                let mut replica = tokio::spawn(serve(adapt(Parts {
-                    network,
-                    id,
-                    opening,
-                    limits,
-                    signer: Arc::new(key),
-                    tag_keys,
-                    proposer: Box::new(Honest),
-                    links,
-                    events,
-                    probes,
-                    disk,
-                    marker: marker.map(|it| Arc::new(it) as _),
-                    store,
-                    background: Some(background.handle().clone()),
-                    clock: Arc::new(TokioClock::default()),
-                    seed: rand::random(),
-                })));
+        let run = || {
+            let _runtime = errands.enter();
+            let signals = [signal(SignalKind::interrupt())?, signal(SignalKind::terminate())?];
+            let listening =
+                tcp::listen_with_reactor(&whereabouts.address, network.clone(), key.clone());
+            let (links, events, mut reactor) = errands.block_on(listening)?;
+            links.on_follow(move |network| whereabouts.follow(network));
+            let announce = || fs::write(path.join("pid"), format!("{}\n", std::process::id()));
+            let marker = MarkerFile::open(&path, &network, &key, announce)?;
+            let tag_keys = TagKeys::new(network.clone(), id, key.clone());
+            errands.spawn(end_huge_pages());
+            errands.spawn(dial_ahead(network.clone(), id, links.clone()));
+            let (asker, probes) = Probes::open();
+            let is_making_room = probes.is_making_room();
+            let (mut signalled, stop) = (errands.spawn(first_of(signals)), probes.stopper());
+            errands.spawn(Monitor { me: id, asker, is_making_room }.run(monitor));
+            let replica = serve(adapt(Parts {
+                network,
+                id,
+                opening,
+                limits,
+                signer: Arc::new(key),
+                tag_keys,
+                proposer: Box::new(Honest),
+                links,
+                events,
+                probes,
+                disk,
+                marker: marker.map(|it| Arc::new(it) as _),
+                store,
+                background: Some(background.handle().clone()),
+                clock: Arc::new(reactor.clock()),
+                seed: rand::random(),
+            }));
+            reactor.run(async {
+                let mut replica = pin!(AssertUnwindSafe(replica).catch_unwind());
                 tokio::select! {
+                    biased;
+                    _ = &mut signalled => stop(),
                     stopped = &mut replica => return Err(stopped.unwrap_or(Error::Broken)),
-                    _ = interrupt.recv() => stop(),
-                    _ = terminate.recv() => stop(),
                 }
                 if tokio::time::timeout(LAST_BACKUP, replica).await.is_err() {
                     tracing::warn!("stopping without a last backup");
                 }
                 Ok(())
-            });
+            })
+        };
+        let ended = run();
+        drop(errands);
         // A store that hangs must not keep the process from ending.
         background.shutdown_background();
         if let Err(Error::Retired(_)) = ended {
@@ -321,11 +325,19 @@ async fn end_huge_pages() {
     _ = rustix::thread::disable_transparent_huge_pages(true);
 }
 
-/// One thread does all but the disk's and the history's work, so nothing is handed between cores.
-fn runtime() -> tokio::runtime::Builder {
-    let mut builder = tokio::runtime::Builder::new_current_thread();
-    builder.max_blocking_threads(8).enable_all();
-    builder
+async fn first_of([mut one, mut other]: [Signal; 2]) {
+    tokio::select! {
+        biased;
+        _ = one.recv() => {}
+        _ = other.recv() => {}
+    }
+}
+
+/// The threads that open connections, serve the monitor and wait for the disk. Frames and blocks never come here:
+/// the loop has the process's first thread to itself, and hands nothing between cores.
+fn errands() -> std::io::Result<tokio::runtime::Runtime> {
+    let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.worker_threads(1).max_blocking_threads(8).thread_name("errands").enable_all().build()
 }
 
 /// The history's threads. A store that hangs can block these, and none that the log needs.

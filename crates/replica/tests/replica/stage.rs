@@ -146,7 +146,7 @@ impl Stage {
             tag_keys: TagKeys::new(network.clone(), ME, key.clone()),
             proposer: Box::new(Honest),
             links: Wires { send_takes, frames, dials, slowings },
-            events: received,
+            events: received.into(),
             probes: Default::default(),
             disk: disk.clone(),
             marker: None,

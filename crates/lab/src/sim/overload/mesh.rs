@@ -74,7 +74,7 @@ impl Mesh {
                 _ = events.try_send(Event::Frame(name, frame));
             }
         });
-        (Socket { time: self.time.clone(), processor, sent }, received)
+        (Socket { time: self.time.clone(), processor, sent }, received.into())
     }
 }
 

@@ -159,7 +159,7 @@ impl Sites {
         let plugs = &mut self.state.lock().wires.plugs;
         let (site, is_original) = (place % self.count, !plugs.contains_key(&name));
         plugs.insert(name, Plug { site, events, rights, health: Health::Sound, is_original });
-        (Socket { sites: self.clone(), name }, received)
+        (Socket { sites: self.clone(), name }, received.into())
     }
 }
 
