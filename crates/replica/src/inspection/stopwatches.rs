@@ -2,7 +2,7 @@
 //!
 //! An id's time says nothing of that, since a submitter may date its keys as it likes. A wait begins when the request's
 //! frame was signed, which its deadline shows. A client signs again while it waits, so an earlier attempt that
-//! reached this replica counts instead. One request of each frame is timed, and stands for all of them.
+//! reached this replica counts instead. A few requests of each block are timed, at even steps, and stand for the rest.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -10,6 +10,9 @@ use tallyport_protocol::{Decision, Frame, RequestKey, Work};
 
 /// The most requests that are remembered as heard, and the most that are timed.
 const MOST: usize = 16_384;
+
+/// The most that are timed in one block.
+const SAMPLES: usize = 8;
 
 /// A request that is not decided within this long, or twice that at most, is forgotten.
 const KEPT_MS: i64 = 30_000;
@@ -41,17 +44,23 @@ impl Stopwatches {
 
     /// Takes a final block's frames. `elapsed_ms` is what the ledger's elapsed time is by now.
     pub fn start(&mut self, height: u64, frames: &[Frame], elapsed_ms: u64, now: Duration) {
-        for frame in frames.iter().take(MOST - self.running.len()) {
-            let stands_for = frame.requests().count() as u64;
-            let pick = height.checked_rem(stands_for);
-            let Some(picked) = pick.and_then(|it| frame.requests().nth(it as usize)) else {
-                continue;
-            };
+        let items: usize = frames.iter().map(|it| it.items.len()).sum();
+        let step = items.div_ceil(SAMPLES).max(1);
+        // The next to be timed, counted from the present frame's first.
+        let mut next = (height % step as u64) as usize;
+        for frame in frames {
+            let heard_ms = first_key(frame).and_then(|key| self.heard.remove(&key));
             let age_ms = (elapsed_ms + Frame::START_WITHIN_MS).saturating_sub(frame.start_by_ms);
             let signed_ms = (now.as_millis() as i64).saturating_sub_unsigned(age_ms);
-            let heard_ms = first_key(frame).and_then(|key| self.heard.remove(&key));
             let since_ms = heard_ms.map_or(signed_ms, |it| it.min(signed_ms));
-            self.running.entry(picked.request.key).or_insert(Running { since_ms, stands_for });
+            while let Some(item) = frame.items.get(next) {
+                if let Some(picked) = item.whole().filter(|_| self.running.len() < MOST) {
+                    let running = Running { since_ms, stands_for: step as u64 };
+                    self.running.entry(picked.request.key).or_insert(running);
+                }
+                next += step;
+            }
+            next -= frame.items.len();
         }
     }
 

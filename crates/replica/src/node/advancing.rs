@@ -175,7 +175,7 @@ impl Node {
         }
         if self.consensus.is_voting() {
             // A shard that is stalled needs no new vote, and the marker must not expire for that.
-            self.storage.marker().renew();
+            self.storage.marker().renew_if_older(now.saturating_sub(TICK));
             let interval = self.pacemaker.pace().interval() + self.pacemaker.pace().leeway();
             self.post.deliver(self.relay.due_copies(&self.host, &self.chain, interval));
         } else {

@@ -102,6 +102,7 @@ struct State {
     named: Option<Fingerprint>,
     floor: u64,
     notes: ViewNotes,
+    written_at: Duration,
 }
 
 impl Marker {
@@ -162,6 +163,13 @@ impl Marker {
         self.write();
     }
 
+    /// Renews it, unless it has been written since this time.
+    pub fn renew_if_older(&self, than: Duration) {
+        if self.state.lock().written_at <= than {
+            self.renew();
+        }
+    }
+
     /// Keeps what the marker names of this log from being pruned away.
     pub fn outlast(&self, pruned: Position) {
         if self.state.lock().named.as_ref().is_some_and(|it| it.ends_before(pruned)) {
@@ -170,12 +178,12 @@ impl Marker {
     }
 
     fn write(&self) {
-        let State { named, floor, notes } = &*self.state.lock();
-        let Some((store, log)) = self.store.as_ref().zip(named.clone()) else { return };
+        let State { named, floor, notes, written_at } = &mut *self.state.lock();
+        let Some((store, log)) = self.store.as_ref().zip(named.as_ref()) else { return };
         let uptime_us = store.uptime().as_micros() as u64;
-        let elapsed_us = self.clock.elapsed().as_micros() as u64;
-        let (floor, notes) = (*floor, notes.clone());
-        let mark = Mark { uptime_us, elapsed_us, floor, log, notes };
+        *written_at = self.clock.elapsed();
+        // The fields of a `Mark`, without copying them.
+        let mark = (uptime_us, written_at.as_micros() as u64, *floor, log, &*notes);
         let written = with_encoding(&mark, |bytes| store.write(bytes));
         written.expect("no vote may leave while an older marker stands");
     }

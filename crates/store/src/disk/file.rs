@@ -5,7 +5,7 @@
 
 use std::{
     fs::{self, File, OpenOptions, TryLockError},
-    io::{self, ErrorKind, Write},
+    io::{self, ErrorKind, IoSlice, Write},
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
@@ -16,15 +16,15 @@ use std::{
     time::{Duration, Instant},
 };
 
-use bytes::{Buf, Bytes, BytesMut};
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rustix::{
     fs::FallocateFlags,
-    io::Errno,
+    io::{Errno, pwritev, retry_on_intr},
     process::{Resource, getrlimit},
 };
 
-use super::{Disk, Io, SECTOR_BYTES, zeros::Filled};
+use super::{Disk, Io, SECTOR_BYTES, aligned_buffer, zeros::Filled};
 use crate::StoreError;
 
 /// Ends the name of a file that [`Disk::replace`] has not finished.
@@ -131,22 +131,25 @@ impl Folder {
     }
 
     fn write_sectors(&self, path: &Path, offset: u64, bytes: &[u8]) -> io::Result<()> {
+        if !bytes.is_empty() && !bytes.as_ptr().addr().is_multiple_of(SECTOR_BYTES) {
+            let mut aligned = aligned_buffer(bytes.len());
+            aligned.extend_from_slice(bytes);
+            return self.write_sectors(path, offset, &aligned);
+        }
         let (file, zeros) = self.open_for_sectors(path, offset..offset + bytes.len() as u64)?;
-        let (mut aligned, start) = (aligned_buffer(bytes.len() + zeros), Instant::now());
-        aligned.extend_from_slice(bytes);
-        aligned.resize(bytes.len() + zeros, 0);
-        file.write_all_at(&aligned, offset).map_err(|error| {
+        let (end, start) = (offset + (bytes.len() + zeros.len()) as u64, Instant::now());
+        write_all_at(&file, &mut [bytes, zeros].map(IoSlice::new), offset).map_err(|error| {
             // The kernel shortens a direct write to fit the size limit, then calls it misaligned.
             let limit = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX);
-            if offset + aligned.len() as u64 > limit { Errno::FBIG.into() } else { error }
+            if end > limit { Errno::FBIG.into() } else { error }
         })?;
         file.sync_data()?;
         self.is_quick.store(start.elapsed() <= QUICK_WRITE, Ordering::Relaxed);
         Ok(())
     }
 
-    /// Also returns how many [zeros](super::zeros) are to follow a write of these sectors.
-    fn open_for_sectors(&self, path: &Path, sectors: Range<u64>) -> io::Result<(Arc<File>, usize)> {
+    /// Also returns the [zeros](super::zeros) that are to follow a write of these sectors.
+    fn open_for_sectors(&self, path: &Path, sectors: Range<u64>) -> io::Result<(Arc<File>, &'static [u8])> {
         let mut last = self.sector_file.lock();
         let (_, file, filled) = match &mut *last {
             Some(open) if open.0 == path => open,
@@ -332,6 +335,19 @@ fn open_direct(options: &OpenOptions, path: &Path) -> io::Result<File> {
     options.open(path)
 }
 
+fn write_all_at(file: &File, mut parts: &mut [IoSlice<'_>], mut offset: u64) -> io::Result<()> {
+    IoSlice::advance_slices(&mut parts, 0);
+    while !parts.is_empty() {
+        let written = retry_on_intr(|| pwritev(file, parts, offset))?;
+        if written == 0 {
+            return Err(ErrorKind::WriteZero.into());
+        }
+        IoSlice::advance_slices(&mut parts, written);
+        offset += written as u64;
+    }
+    Ok(())
+}
+
 fn read_range(file: io::Result<File>, range: Range<u64>) -> io::Result<Bytes> {
     let Some(file) = if_exists(file)? else { return Ok(Bytes::new()) };
     let available = range.end.min(file.metadata()?.len()).saturating_sub(range.start) as usize;
@@ -339,15 +355,6 @@ fn read_range(file: io::Result<File>, range: Range<u64>) -> io::Result<Bytes> {
     buffer.resize(available, 0);
     file.read_exact_at(&mut buffer, range.start)?;
     Ok(buffer.freeze())
-}
-
-/// An empty buffer that starts on a sector's boundary in memory, as direct I/O demands.
-fn aligned_buffer(capacity: usize) -> BytesMut {
-    let mut buffer = BytesMut::with_capacity(capacity + SECTOR_BYTES);
-    let padding = buffer.as_ptr().addr().wrapping_neg() % SECTOR_BYTES;
-    buffer.resize(padding, 0);
-    buffer.advance(padding);
-    buffer
 }
 
 fn if_exists<T>(result: io::Result<T>) -> io::Result<Option<T>> {

@@ -8,7 +8,7 @@ mod zeros;
 
 use std::{ops::Range, sync::Arc};
 
-use bytes::Bytes;
+use bytes::{Buf, Bytes, BytesMut};
 pub use file::FileDisk;
 use futures::future::BoxFuture;
 #[cfg(feature = "memory")]
@@ -19,6 +19,15 @@ use crate::StoreError;
 /// The most that a torn write can damage beyond the bytes that it was given, and the alignment
 /// that direct I/O needs.
 pub const SECTOR_BYTES: usize = 4096;
+
+/// An empty buffer that starts on a sector's boundary in memory, as direct I/O demands.
+pub(crate) fn aligned_buffer(capacity: usize) -> BytesMut {
+    let mut buffer = BytesMut::with_capacity(capacity + SECTOR_BYTES);
+    let padding = buffer.as_ptr().addr().wrapping_neg() % SECTOR_BYTES;
+    buffer.resize(padding, 0);
+    buffer.advance(padding);
+    buffer
+}
 
 /// An operation on a [`Disk`]. It starts when first polled, and may still finish if dropped.
 pub type Io<T> = BoxFuture<'static, Result<T, StoreError>>;

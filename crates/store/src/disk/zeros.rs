@@ -16,29 +16,35 @@ use rustix::{
 use super::SECTOR_BYTES;
 
 /// Room for a dozen usual blocks.
-const AHEAD_BYTES: u64 = 256 << 10;
+const AHEAD_BYTES: usize = 256 << 10;
+
+/// Direct I/O needs memory that starts on a sector's boundary.
+#[repr(align(4096))]
+struct Aligned([u8; AHEAD_BYTES]);
+
+static ZEROS: Aligned = Aligned([0; AHEAD_BYTES]);
 
 /// A stretch of one file that is known to have no hole.
 #[derive(Debug, Default)]
 pub(super) struct Filled(Range<u64>);
 
 impl Filled {
-    /// How many zeros are to follow a write of these sectors.
-    pub fn zeros_after(&mut self, file: &File, Range { start, end }: Range<u64>) -> usize {
+    /// The zeros that are to follow a write of these sectors.
+    pub fn zeros_after(&mut self, file: &File, Range { start, end }: Range<u64>) -> &'static [u8] {
         if self.0.start <= start && end <= self.0.end {
-            return 0;
+            return &[];
         }
         self.0 = start..seek(file, SeekFrom::Hole(start)).unwrap_or(u64::MAX);
         if end <= self.0.end {
-            return 0;
+            return &[];
         }
         let hole_end = match seek(file, SeekFrom::Data(end)) {
             Err(Errno::NXIO) => seek(file, SeekFrom::End(0)),
             found => found,
         };
-        let room = hole_end.unwrap_or(end).saturating_sub(end).min(AHEAD_BYTES);
+        let room = hole_end.unwrap_or(end).saturating_sub(end).min(AHEAD_BYTES as u64);
         let zeros = room as usize / SECTOR_BYTES * SECTOR_BYTES;
         self.0.end = end + zeros as u64;
-        zeros
+        &ZEROS.0[..zeros]
     }
 }

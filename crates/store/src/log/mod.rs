@@ -22,7 +22,7 @@ mod writer;
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 pub use fingerprint::Fingerprint;
 use layout::Layout;
 use parking_lot::{Mutex, MutexGuard};
@@ -118,7 +118,7 @@ struct State {
     fingerprint: Fingerprint,
     writing: Bytes,
     writing_waiters: Waiters,
-    buffer: Vec<u8>,
+    buffer: BytesMut,
     buffer_waiters: Waiters,
     /// The caller has no more use for sectors below this number, the first of a segment.
     unwanted: u64,
@@ -187,7 +187,7 @@ impl Log {
             fingerprint,
             writing: Bytes::new(),
             writing_waiters: Waiters::default(),
-            buffer: Vec::new(),
+            buffer: BytesMut::new(),
             buffer_waiters: Waiters::default(),
             unwanted: start,
             prunable: start,

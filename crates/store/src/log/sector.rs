@@ -8,9 +8,9 @@
 //! A tag says whether its fragment starts a record or continues one, and how many of the record's
 //! bytes remain. The fragment holds as many of those as the sector has room for.
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 
-use crate::{SECTOR_BYTES, checksum};
+use crate::{SECTOR_BYTES, checksum, disk::aligned_buffer};
 
 const HEADER_BYTES: usize = checksum::BYTES + 16;
 const TAG_BYTES: usize = 4;
@@ -48,8 +48,8 @@ impl Stamp {
 }
 
 /// Adds a record to unstamped sectors, of which the last may be partial. Returns its offset.
-pub fn pack(sectors: &mut Vec<u8>, mut record: &[u8]) -> usize {
-    sectors.reserve(span(record.len()) as usize * SECTOR_BYTES);
+pub fn pack(sectors: &mut BytesMut, mut record: &[u8]) -> usize {
+    reserve(sectors, span(record.len()) as usize + 1);
     let offset = make_room(sectors);
     let mut kind = STARTS;
     loop {
@@ -64,8 +64,19 @@ pub fn pack(sectors: &mut Vec<u8>, mut record: &[u8]) -> usize {
     }
 }
 
+/// Makes sure of room for so many more, in memory that the disk can be written from directly.
+fn reserve(sectors: &mut BytesMut, count: usize) {
+    let needed = sectors.len().next_multiple_of(SECTOR_BYTES) + count * SECTOR_BYTES;
+    if sectors.capacity() < needed {
+        // The votes and certificates that follow a block must not make it move.
+        let mut larger = aligned_buffer((needed + 2 * SECTOR_BYTES).max(2 * sectors.len()));
+        larger.extend_from_slice(sectors);
+        *sectors = larger;
+    }
+}
+
 /// Starts a new sector unless the last has room for a fragment. Returns where that will go.
-fn make_room(sectors: &mut Vec<u8>) -> usize {
+fn make_room(sectors: &mut BytesMut) -> usize {
     if room(sectors) <= TAG_BYTES {
         sectors.resize(sectors.len().next_multiple_of(SECTOR_BYTES) + HEADER_BYTES, 0);
     }

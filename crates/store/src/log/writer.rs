@@ -154,7 +154,7 @@ impl State {
             let durable = self.durable.max(self.layout.segment_start(number));
             Stamp { number, durable }.write(sector);
         }
-        self.writing = batch.into();
+        self.writing = batch.freeze();
         self.writing_waiters = mem::take(&mut self.buffer_waiters);
         self.writing.clone()
     }
