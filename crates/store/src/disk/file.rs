@@ -149,7 +149,11 @@ impl Folder {
     }
 
     /// Also returns the [zeros](super::zeros) that are to follow a write of these sectors.
-    fn open_for_sectors(&self, path: &Path, sectors: Range<u64>) -> io::Result<(Arc<File>, &'static [u8])> {
+    fn open_for_sectors(
+        &self,
+        path: &Path,
+        sectors: Range<u64>,
+    ) -> io::Result<(Arc<File>, &'static [u8])> {
         let mut last = self.sector_file.lock();
         let (_, file, filled) = match &mut *last {
             Some(open) if open.0 == path => open,
