@@ -12,11 +12,13 @@
 //! Jobs wait and are not refused. Only a job that finds its own account's queue full is dropped.
 
 use std::{
-    collections::{BTreeMap, BTreeSet, VecDeque},
+    collections::{BTreeSet, HashMap, VecDeque},
     fmt,
     time::Duration,
 };
 
+use foldhash::fast::FixedState;
+use itertools::Itertools;
 use tallyport_protocol::{CooperativeId, FAULTS, ReplicaId};
 
 /// How much work an account may have at once, before its share applies.
@@ -33,7 +35,7 @@ const _: () = assert!(2 * FAULTS < VOTER_PARTS as usize, "liars must leave most 
 const JOB_BYTES: usize = 128;
 
 /// Whom work is charged to.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Account {
     /// A peer, for its part in consensus.
     Voter(u8),
@@ -122,7 +124,8 @@ pub(crate) struct Usage {
 type Place = (bool, Duration, u64, Account);
 
 pub(crate) struct Scheduler<Job> {
-    accounts: BTreeMap<Account, Balance<Job>>,
+    /// There are hundreds, and a search among them would find each step out of the cache.
+    accounts: HashMap<Account, Balance<Job>, FixedState>,
     /// Each account that has a job is in this line, or else resting until some time.
     line: BTreeSet<Place>,
     resting: BTreeSet<(Duration, Account)>,
@@ -219,7 +222,10 @@ impl<Job> Scheduler<Job> {
     }
 
     pub fn usage(&self) -> impl Iterator<Item = (Account, Usage)> {
-        self.accounts.iter().map(|(&account, balance)| (account, balance.usage))
+        self.accounts
+            .iter()
+            .map(|(&account, balance)| (account, balance.usage))
+            .sorted_by_key(|it| it.0)
     }
 
     fn rests_until(&self, account: Account) -> Duration {
