@@ -91,3 +91,9 @@ A gateway copies entries to its disk in the background, so the test passed only 
 `a_lapse_is_proved_in_time_*` stalls a payroll for 9 s, and in one run it ended as `expired`. A minute had ended during the stall, and its attempts expire with it.
 A payroll has three tries, and begins at the oldest minute for which a shard could still hold money. By the code, this test's vote deadline of 120 s makes that two minutes ago, which leaves one try.
 The test was made to begin in the first half of a minute. That hid [T52](bug-t52-tries-spent-on-the-past.md), and has been undone.
+
+## A gateway that had shown nothing new
+
+`a_network_of_format_2_opens_whole_*` counted the folders that were marked for format 3, and in one whole run found 15 of 16. A gateway marks its folder before it shows a block of the new format.
+One gateway had only answered repeats from its own store, so its mark came with its feed's next empty answer, about 6 s after the switch, and a quick machine had finished by then.
+We infer that from the marks' times in another run. The test now has each gateway read a balance, and requires its mark at once. It waits for the replicas' marks.

@@ -92,11 +92,17 @@ fn a_network_of_format_2_opens_whole_and_is_whole_after_the_switch() {
 
     run("amend format 3").exits(0);
     assert_whole(&scratch, &expected, &clock);
-    // Those are the replicas' folders, the two gateways', and the command's.
-    assert_eq!(
-        ["/data/format-3", "/client/format-3"].map(|it| marks().matches(it).count()),
-        [16, 1]
-    );
+    // A gateway marks its folder before it shows a block of the new format, and repeats show none.
+    for cooperative in [1, 2] {
+        Caller::spending(&scratch, cooperative)
+            .get(&format!("/v1/accounts/{cooperative}:0"))
+            .is(200);
+        assert!(marks().contains(&format!("gateways/{cooperative}/data/format-3")));
+    }
+    assert_eq!(marks().matches("/client/format-3").count(), 1);
+    eventually("all 14 replicas have marked their folders too", || {
+        marks().matches("/data/format-3").count() == 16
+    });
     drop(dev);
 
     // Each replica's log now crosses the switch, and so may the backup.
