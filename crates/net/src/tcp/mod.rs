@@ -349,13 +349,16 @@ impl Links for TcpLinks {
         identity.network.adopt_rekeys(contacts.network());
         clients.unseat_outdated(&identity.network);
         self.endpoint.add_links(contacts.network());
-        let before = identity.contacts.send_replace(contacts.clone());
-        for (&name, link) in &replicas.lock().links {
-            // A link that works is kept when only the address changes, since its replica may move later.
-            if before.get(name).map(|it| it.key) != contacts.get(name).map(|it| it.key) {
-                link.jack.hang_up();
+        // In one step, so that no connection is opened under the new names and then closed for the old.
+        identity.contacts.send_modify(|known| {
+            for (&name, link) in &replicas.lock().links {
+                // A link that works is kept when only the address changes, since its replica may move later.
+                if known.get(name).map(|it| it.key) != contacts.get(name).map(|it| it.key) {
+                    link.jack.hang_up();
+                }
             }
-        }
+            known.clone_from(contacts);
+        });
     }
 
     fn older_clients(&self, wire: u8) -> Rights {
