@@ -142,7 +142,8 @@ fn the_runbook_replaces_a_replica_that_was_caught_lying() {
     .unwrap();
 
     let steps = RUNBOOK.split_once("## A lying replica").unwrap().1;
-    let steps = steps.split_once("## A new member").unwrap().0.replace("new.example.org", NEW_HOST);
+    let steps =
+        steps.split_once("## Adding a shard").unwrap().0.replace("new.example.org", NEW_HOST);
     let (nomination, seating) = steps.split_once("Then the council *seats* it").unwrap();
     deployment.follow(nomination);
     deployment.on(NEW_HOST, "tallyport deploy restart --dir $HOST").exits(0).says("runs again");
