@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use tallyport_protocol::{
     Account, Backdated, BalanceProof, Decision, DecisionProof, Entry, Era, ExtractProof, Finality,
-    Holds, Outcome, Receipt, Request, Resident, ShardId, ShardProof, Switch,
+    Header, Holds, Network, Outcome, Receipt, Request, Resident, ShardId, ShardProof, Switch,
 };
 
 /// A verified [`ShardProof`] that shares its headers with the block's other decisions.
@@ -65,6 +65,13 @@ impl Decided {
     pub fn heights(&self) -> BTreeMap<ShardId, u64> {
         let headers = self.evidence.iter().map(|evidence| evidence.finality.header());
         headers.map(|header| (header.shard, header.height)).collect()
+    }
+
+    /// The block in which it was decided, by the shard that was its submitter's home then.
+    pub fn homes_block(&self, network: &Network) -> &Header {
+        let mut blocks = self.evidence.iter().map(|it| it.finality.header());
+        let home = |it: &Header| network.home_in(self.request.key.submitter, it.epoch());
+        blocks.find(|it| home(it) == Some(it.shard)).expect("home certifies every decision")
     }
 
     /// The proof of all this, which anyone can check offline.

@@ -219,6 +219,13 @@ impl Client {
         self.shared.sightings.height(shard)
     }
 
+    /// The highest of a [cooperative's heights](tallyport_protocol::Directory::height_for) that this client has seen.
+    pub fn height_of(&self, cooperative: CooperativeId) -> u64 {
+        let network = self.network();
+        let height = network.shard_of(cooperative).map_or(0, |home| self.height(home));
+        network.height_in(cooperative, network.epoch(), height)
+    }
+
     /// The highest certified header that this client has of one shard. See [`Config::headers`].
     pub fn latest(&self, shard: ShardId) -> Option<Certified> {
         self.shared.sightings.latest(shard)
@@ -392,10 +399,8 @@ impl Client {
         let now_ms = self.shared.clock.unix_ms();
         decided(
             key,
-            home.map(|home| {
-                self.once_kept(
-                    self.start(|core, now| core.lookup(now, now_ms, home, key, patience)),
-                )
+            home.map(|_| {
+                self.once_kept(self.start(|core, now| core.lookup(now, now_ms, key, patience)))
             }),
         )
     }
@@ -417,14 +422,14 @@ impl Client {
     ) -> impl Future<Output = Result<Balance, Error>> + Send + 'static + use<> {
         self.answered(
             self.readable(account.cooperative)
-                .map(|shard| (shard, self.start(|core, now| core.read(now, shard, account)))),
+                .map(|shard| (shard, self.start(|core, now| core.read(now, account)))),
         )
     }
 
     /// The same for a cooperative's next accounts from `first` on.
     pub(crate) async fn list(&self, first: AccountId) -> Result<Listing, Error> {
         let shard = self.readable(first.cooperative)?;
-        self.answered(Ok((shard, self.start(|core, now| core.list(now, shard, first))))).await
+        self.answered(Ok((shard, self.start(|core, now| core.list(now, first))))).await
     }
 
     /// A cooperative's decided requests that have these ids and digests, in any order. Only home is asked, and for no proof.

@@ -72,7 +72,7 @@ impl Client {
         let resumes = || self.network().bylaws().resumes.len();
         let (resumes_before, mut records) = (resumes(), BTreeMap::new());
         loop {
-            let asked = self.start(|core, now| core.once_keys(now, shard, range));
+            let asked = self.start(|core, now| core.once_keys(now, range));
             let (page, next) = self.answered(Ok((shard, asked))).await?;
             if !records.is_empty() && resumes() != resumes_before {
                 return Err(Error::Resumed);

@@ -6,7 +6,7 @@
 
 use std::{future::poll_fn, pin::pin, task::Poll, time::Duration};
 
-use tallyport_protocol::{LiveNetwork, Network, ShardId};
+use tallyport_protocol::{CooperativeId, LiveNetwork, Network, Resume};
 
 use crate::{Client, Error};
 
@@ -40,13 +40,14 @@ impl Client {
         Remembered::new(self.network.clone())
     }
 
-    /// A height that somebody else has seen. If a resume may have undone that block, it is no more than
+    /// A [cooperative's height](tallyport_protocol::Directory::height_for) that somebody else has seen. If a resume may have undone that block, it is no more than
     /// the shard's present height, which reflects all that was kept.
-    pub async fn unless_undone(&self, shard: ShardId, height: u64) -> Result<u64, Error> {
-        if self.height(shard) < height
-            && self.network.resumes(shard).any(|(_, it)| it.height < height)
-        {
-            return Ok(self.pulse(shard).await?.height.min(height));
+    pub async fn unless_undone(&self, id: CooperativeId, height: u64) -> Result<u64, Error> {
+        let is_below =
+            |(epoch, it): &(u32, Resume)| self.network.height_in(id, *epoch, it.height) < height;
+        if self.height_of(id) < height && self.network.resumes_of(id).any(is_below) {
+            self.pulse_of(id).await?;
+            return Ok(self.height_of(id).min(height));
         }
         Ok(height)
     }

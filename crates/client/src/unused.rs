@@ -7,7 +7,7 @@
 use std::time::Duration;
 
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
-use tallyport_protocol::{QUORUM, RequestKey};
+use tallyport_protocol::{Network, QUORUM, RequestKey};
 
 use crate::{Client, Decided, Error};
 
@@ -38,7 +38,8 @@ impl Client {
         self.find_as_of(key, 0).await
     }
 
-    /// Like [`Self::find`], and each of that quorum must have got as far as this height.
+    /// Like [`Self::find`], and each of that quorum must have got as far as this one of the
+    /// [cooperative's heights](tallyport_protocol::Directory::height_for).
     pub async fn find_as_of(&self, key: RequestKey, height: u64) -> Result<Option<Decided>, Error> {
         let _search = Search(self, key);
         let is_unused = async {
@@ -63,18 +64,35 @@ impl Client {
 
     /// Like [`Self::is_unused`], and each must have got as far as this height too.
     pub async fn is_unused_as_of(&self, key: RequestKey, height: u64) -> bool {
-        let Ok(home) = self.readable(key.submitter) else { return false };
-        let Ok(height) = self.unless_undone(home, height).await else { return false };
-        let (clock, own) = (&self.shared.clock, self.height(home));
+        let Ok(height) = self.unless_undone(key.submitter, height).await else { return false };
+        loop {
+            let network = self.network();
+            let is_unused = self.is_unused_in(network, key, height).await;
+            if !self.network.has_moved_since(key.submitter, network.epoch()) {
+                return is_unused;
+            }
+        }
+    }
+
+    /// Asks the home that the cooperative has in `network`, for as long as it stays there.
+    async fn is_unused_in(&self, network: &Network, key: RequestKey, height: u64) -> bool {
+        let (id, epoch) = (key.submitter, network.epoch());
+        let Ok(home) = self.readable(id) else { return false };
+        // An answer names only a height, which must be above any of an earlier stay on this shard.
+        let seen_in = self.latest(home).map_or(0, |it| it.header.epoch());
+        if network.has_moved_since(id, seen_in) && self.pulse(home).await.is_err() {
+            return false;
+        }
+        let (clock, own) = (&self.shared.clock, self.height_of(id));
         // Its own height goes back if it learns of a resume meanwhile.
-        let seen = move || own.min(self.height(home)).max(height);
+        let seen = move || own.min(self.height_of(id)).max(height);
         let deadline = clock.elapsed().saturating_add(self.deadline);
         let ask = |replica| async move {
-            while clock.elapsed() < deadline {
+            while clock.elapsed() < deadline && !self.network.has_moved_since(id, epoch) {
                 let asked = clock.elapsed();
                 let again =
                     match self.start(|core, now| core.is_unused(now, replica, key, ROUND)).await {
-                        Ok(height) if height >= seen() => return true,
+                        Ok(its) if network.height_in(id, epoch, its) >= seen() => return true,
                         Ok(_) => clock.elapsed() + LAG_PAUSE,
                         Err(_) => asked + ROUND,
                     };

@@ -58,8 +58,7 @@ impl Client {
         let mut ahead_ms = 0;
         if !has_expired(0)
             && has_expired(TOLERANCE_MS)
-            && let Some(home) = self.network.shard_of(request.key.submitter)
-            && let Ok(pulse) = self.pulse(home).await
+            && let Ok(pulse) = self.pulse_of(request.key.submitter).await
         {
             ahead_ms = pulse.ahead_ms.try_into().unwrap_or(0);
         }
@@ -71,14 +70,17 @@ impl Client {
     /// `taken_ms` is the date at which the request was taken up, if that is known. One that was early then may stay as early.
     /// This machine's clock must say so as well as home's pulse, which a liar can date behind after a stall.
     pub async fn until_misdated(&self, key: RequestKey, taken_ms: Option<u64>) {
-        let home = self.network.shard_of(key.submitter).filter(|_| key.id.era().is_none());
-        let Some(home) = home else { return pending().await };
+        if key.id.era().is_some() {
+            return pending().await;
+        }
         let due_ms = key.id.time_ms().saturating_sub(self.network.rules().id_lead_ms.into());
         let (clock, limit_ms) = (&self.shared.clock, due_ms.min(taken_ms.unwrap_or(due_ms)));
         loop {
             clock.sleep_until(clock.elapsed() + WATCH_PAUSE).await;
             if clock.unix_ms() < limit_ms
-                && Box::pin(self.pulse(home)).await.is_ok_and(|pulse| pulse.time_ms < limit_ms)
+                && Box::pin(self.pulse_of(key.submitter))
+                    .await
+                    .is_ok_and(|pulse| pulse.time_ms < limit_ms)
             {
                 return;
             }

@@ -130,7 +130,7 @@ struct Walk<'a> {
 
 pub async fn trace(client: &Client, found: Decided) -> Result<Path, Error> {
     let (key, network) = (found.request().key, client.network());
-    let home = network.shard_of(key.submitter).ok_or(Error::NoSuchCooperative(key.submitter))?;
+    let home = found.homes_block(network).shard;
     let proofs = found.receipt().proofs;
     let mut others = Vec::from_iter(proofs.iter().map(|proof| Walk::new(client, proof)));
     let at_home = others.iter().position(|walk| walk.shard == home);
@@ -268,7 +268,7 @@ fn refuser(
     deciding: &Block,
 ) -> Option<ShardId> {
     let Outcome::Aborted { reason, leg } = outcome else { return None };
-    let blamed = network.shard_of(request.account_of(leg)?.cooperative)?;
+    let blamed = network.home_in(request.account_of(leg)?.cooperative, deciding.header.epoch())?;
     let no = Some(Refusal { reason, leg });
     let is_no =
         |message: &Message| matches!(message, Message::Vote { refusal, .. } if *refusal == no);

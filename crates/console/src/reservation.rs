@@ -19,7 +19,7 @@ pub async fn standing(
     reservation: RequestKey,
 ) -> Result<Option<Standing>, Error> {
     let network = client.network();
-    client.pulse(network.shard_of(own).ok_or(Error::NoSuchCooperative(own))?).await?;
+    client.pulse_of(own).await?;
     let (found, end) = client.reservations(own)?.state(reservation.name()).await?;
     let status = match end.as_ref().map(|it| it.kind) {
         None | Some(NoticeKind::Reserved) => "open",

@@ -180,7 +180,7 @@ impl Gateway {
 
     /// The shard on which its cooperative lives now.
     pub(crate) fn shard(&self) -> ShardId {
-        self.client().network().shard_of(self.cooperative()).expect("no cooperative leaves")
+        self.dispatcher.shard()
     }
 
     /// Returns what to [serve](crate::serve), and the work that its own thread must do. That goes on whatever

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use parking_lot::RwLock;
 use tallyport_client::Client;
-use tallyport_protocol::ShardId;
+use tallyport_protocol::CooperativeId;
 
 /// The client of each pool. Clones share it.
 #[derive(Clone, Default)]
@@ -15,8 +15,8 @@ impl Neighbours {
         self.0.write().push(client);
     }
 
-    /// The highest block of a shard that any of them has seen.
-    pub(crate) fn height(&self, shard: ShardId) -> u64 {
-        self.0.read().iter().map(|client| client.height(shard)).max().unwrap_or(0)
+    /// The highest of a cooperative's heights that any of them has seen.
+    pub(crate) fn height_of(&self, cooperative: CooperativeId) -> u64 {
+        self.0.read().iter().map(|client| client.height_of(cooperative)).max().unwrap_or(0)
     }
 }

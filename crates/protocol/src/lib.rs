@@ -146,7 +146,7 @@ pub use once::{Once, OnceKey, OnceName, OnceRecord, OnceState, OnceSummary, Once
 pub use once_proof::{OncePage, OnceProof, OnceRange, PrunedTree, RECORDS};
 pub use opening::{Opening, OpeningBalances, OpeningError};
 pub use pausing::{Pausing, Try};
-pub use placement::{MAX_MOVED, Stay};
+pub use placement::{MAX_MOVED, STAY_HEIGHTS, Stay};
 pub use program::{Program, Versions};
 pub use promise::{COMMIT_BLOCKS, PROMISE};
 pub use purpose::{MAX_END_TO_END_CHARS, MAX_RESERVATION_S, Purpose, Return, ReturnReason};

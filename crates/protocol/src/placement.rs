@@ -6,12 +6,15 @@
 use std::sync::Arc;
 
 use crate::{
-    Amendment, Bylaws, Change, CooperativeId, Directory, Manifest, Network, REPLICAS, Roster,
-    ShardId,
+    Amendment, Bylaws, Change, CooperativeId, Directory, Header, Manifest, Network, REPLICAS,
+    Resume, Roster, ShardId,
 };
 
 /// The most cooperatives that one amendment moves.
 pub const MAX_MOVED: usize = 64;
+
+/// What each move adds to a cooperative's [heights](Directory::height_for). It is 150 years of blocks.
+pub const STAY_HEIGHTS: u64 = 1_000_000_000_000;
 
 /// A cooperative's time on one shard, or that of its copy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -128,6 +131,38 @@ impl Directory {
     /// Whether a cooperative lives on `shard`, or has done so.
     pub fn has_lived_on(&self, shard: ShardId, id: CooperativeId) -> bool {
         self.stays(id).iter().any(|stay| stay.shard == shard)
+    }
+
+    /// The place among its [stays](Self::stays) of the one in which a cooperative was in `epoch`. Before its admission that is the first.
+    pub fn stay_in(&self, id: CooperativeId, epoch: u32) -> usize {
+        self.stays(id).iter().rposition(|stay| stay.epoch <= epoch).unwrap_or(0)
+    }
+
+    /// The shard of that stay.
+    pub fn home_in(&self, id: CooperativeId, epoch: u32) -> Option<ShardId> {
+        Some(self.stays(id).get(self.stay_in(id, epoch))?.shard)
+    }
+
+    /// Whether a cooperative has moved in a later epoch than this one.
+    pub fn has_moved_since(&self, id: CooperativeId, epoch: u32) -> bool {
+        self.stay_in(id, epoch) + 1 < self.stays(id).len()
+    }
+
+    /// The *cooperative's height* of a block of its home: the block's own, plus [`STAY_HEIGHTS`] for each earlier stay.
+    /// So its heights only grow, wherever it lives.
+    pub fn height_for(&self, id: CooperativeId, header: &Header) -> u64 {
+        self.height_in(id, header.epoch(), header.height)
+    }
+
+    /// The same, given the block's epoch and its own height.
+    pub fn height_in(&self, id: CooperativeId, epoch: u32, height: u64) -> u64 {
+        self.stay_in(id, epoch) as u64 * STAY_HEIGHTS + height
+    }
+
+    /// The resumes of the shards on which a cooperative lived at the time, oldest first, each with the epoch that it began.
+    pub fn resumes_of(&self, id: CooperativeId) -> impl DoubleEndedIterator<Item = &(u32, Resume)> {
+        let resumes = self.bylaws().resumes.iter();
+        resumes.filter(move |(epoch, it)| self.home_in(id, *epoch) == Some(it.shard))
     }
 
     /// Where a cooperative is being copied to, if anywhere.

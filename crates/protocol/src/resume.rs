@@ -9,7 +9,9 @@
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize};
 
-use crate::{Change, Digest, Header, Network, ProofError, PublicKey, REPLICAS, ShardId};
+use crate::{
+    Change, CooperativeId, Digest, Header, Network, ProofError, PublicKey, REPLICAS, ShardId,
+};
 
 /// The block from which a shard goes on, and the keys with which it does.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -49,6 +51,11 @@ impl Network {
     /// The digest of the amendment that last resumed a shard. What was stored of the shard under another may be undone.
     pub fn last_resume(&self, shard: ShardId) -> Option<Digest> {
         Some(self.at(self.resumes(shard).next_back()?.0).ok()?.amendment_digest())
+    }
+
+    /// The same for the [resumes](crate::Directory::resumes_of) that may have undone a cooperative's entries.
+    pub fn last_resume_of(&self, id: CooperativeId) -> Option<Digest> {
+        Some(self.at(self.resumes_of(id).next_back()?.0).ok()?.amendment_digest())
     }
 
     /// The epoch in which a shard goes on from this block, if a resume names it. The last to do so has undone the others.

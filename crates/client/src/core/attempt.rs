@@ -88,6 +88,15 @@ impl Attempt {
         self.calls.iter().zip(&self.frame.items).filter_map(|(&id, item)| item.whole().map(|_| id))
     }
 
+    /// Its requests that are left, as they were before they had a frame.
+    pub fn into_entrants(self) -> impl Iterator<Item = Entrant> {
+        let (place, submitted) = (self.place, self.ends.saturating_sub(PATIENCE));
+        self.calls.into_iter().zip(self.frame.items).filter_map(move |(id, item)| match item {
+            Item::Whole(signed) => Some(Entrant { id, place, signed, submitted }),
+            Item::LeftOut(_) => None,
+        })
+    }
+
     /// How long it is until its last deadline, and until its patience ends, unless they have passed.
     pub fn next_ends(
         &self,

@@ -21,7 +21,9 @@ use std::{
     time::Duration,
 };
 
-use tallyport_protocol::{FAULTS, Frame, Network, ReplicaId, ShardId, Timing, wire::ToReplica};
+use tallyport_protocol::{
+    CooperativeId, FAULTS, Frame, Network, ReplicaId, ShardId, Timing, wire::ToReplica,
+};
 
 use super::{
     attempt::{Attempt, Entrant, LEAST_RENEWAL_MS, PATIENCE},
@@ -194,6 +196,19 @@ impl Courier {
             // It has had no chance yet, so its age is no sign of overload.
             attempt.signed_at = now;
         }
+    }
+
+    /// Gives up the requests of these cooperatives, which have moved, for their new homes' couriers to sign again.
+    pub fn hand_over(&mut self, has_moved: impl Fn(CooperativeId) -> bool) -> Vec<Entrant> {
+        let mut entrants = Vec::new();
+        for trips in self.resting.values_mut().chain([&mut self.riding]) {
+            let moved = trips.extract_if(.., |it| has_moved(it.attempt.frame.submitter));
+            entrants.extend(moved.flat_map(|it| it.attempt.into_entrants()));
+        }
+        let (moved, kept) = self.entrants.drain(..).partition(|it| has_moved(it.id.0.submitter));
+        self.entrants = kept;
+        entrants.extend::<VecDeque<_>>(moved);
+        entrants
     }
 
     pub fn next_due(&self) -> Option<Moment> {

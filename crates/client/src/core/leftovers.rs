@@ -42,7 +42,7 @@ impl Leftovers {
     /// Gives a call those that it lacks.
     pub fn give_to(&self, network: &Network, key: RequestKey, gathered: &mut Proofs) {
         for evidence in self.proofs.get(&key).into_iter().flatten() {
-            if gathered.wants(evidence.finality.header().shard, &evidence.proof.decision) {
+            if gathered.wants(network, evidence.finality.header(), &evidence.proof.decision) {
                 gathered.add(network, evidence.clone());
             }
         }

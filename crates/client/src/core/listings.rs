@@ -12,9 +12,9 @@ use super::{Answer, Core, hearing::Lie, questions::Question};
 use crate::{OnceRecords, answers::Listing, clock::Moment};
 
 impl Core {
-    pub fn list(&mut self, now: Moment, shard: ShardId, first: AccountId) -> Answer<Listing> {
+    pub fn list(&mut self, now: Moment, first: AccountId) -> Answer<Listing> {
         let (reply, answer) = oneshot::channel();
-        let min_height = self.sightings.height(shard);
+        let (shard, min_height) = self.whereabouts(first.cooperative);
         let question = Question::List { shard, first, min_height, reply };
         self.ask(now, question, now.saturating_add(self.deadline));
         answer
@@ -23,11 +23,10 @@ impl Core {
     pub fn once_keys(
         &mut self,
         now: Moment,
-        shard: ShardId,
         range: OnceRange,
     ) -> Answer<(OnceRecords, Option<OnceKey>)> {
         let (reply, answer) = oneshot::channel();
-        let min_height = self.sightings.height(shard);
+        let (shard, min_height) = self.whereabouts(range.cooperative);
         let question = Question::OnceKeys { shard, range, min_height, reply };
         self.ask(now, question, now.saturating_add(self.deadline));
         answer
@@ -54,7 +53,13 @@ impl Core {
     ) -> Result<(), Lie> {
         if let Some(&Question::List { first, min_height, .. }) =
             self.questions.awaiting(serial, from)
-            && self.accept_read(now, from, serial, min_height, &mut proof.count.certified)?
+            && self.accept_read(
+                now,
+                from,
+                serial,
+                (first.cooperative, min_height),
+                &mut proof.count.certified,
+            )?
         {
             let accounts = proof.check(&self.network, first)?;
             if let Some(Question::List { reply, .. }) = self.questions.close(serial) {
@@ -73,7 +78,13 @@ impl Core {
     ) -> Result<(), Lie> {
         if let Some(&Question::OnceKeys { range, min_height, .. }) =
             self.questions.awaiting(serial, from)
-            && self.accept_read(now, from, serial, min_height, &mut proof.count.certified)?
+            && self.accept_read(
+                now,
+                from,
+                serial,
+                (range.cooperative, min_height),
+                &mut proof.count.certified,
+            )?
         {
             let page = proof.check(&self.network, range)?;
             let (table, header) =
@@ -84,7 +95,7 @@ impl Core {
                 count: table.count,
                 limit: self.network.key_limit(range.cooperative, range.table),
                 date_ms: header.time_ms,
-                height: header.height,
+                height: self.network.height_for(range.cooperative, header),
             };
             if let Some(Question::OnceKeys { reply, .. }) = self.questions.close(serial) {
                 let _ = reply.send((found, page.next));

@@ -1,15 +1,24 @@
 //! The verified decisions that one call has gathered, and what they amount to.
 //!
 //! This file alone says when a call has its outcome: an abort by home's certificate, and a commit by that of
-//! every shard involved, each over the very decision that home made.
+//! every shard involved, each over the very decision that home made. Home, and the shards involved, are those of the
+//! epoch in which it decided, since cooperatives may have moved before and after.
 
 use smallvec::{SmallVec, smallvec};
-use tallyport_protocol::{Decision, Digest, Network, Outcome, Request, ShardId};
+use tallyport_protocol::{
+    CooperativeId, Decision, Digest, Header, Network, Outcome, Request, ShardId,
+};
 
 use crate::{Decided, Error, answers::Evidence};
 
 pub struct Proofs {
+    /// The shard that has decided, or else the one that is expected to.
     home: ShardId,
+    submitter: CooperativeId,
+    /// The epoch whose placement `home` and `shards` are of.
+    epoch: u32,
+    /// Whether the cooperative had left `home` by the time that its decision came.
+    pub is_of_former_home: bool,
     /// The body that was submitted, with its digest. A lookup has none until it is sent the one that home decided.
     body: Option<(Request, Digest)>,
     /// The shards that are known to be involved, ascending, each with its proof once that has come.
@@ -20,11 +29,53 @@ impl Proofs {
     pub fn of_request(network: &Network, home: ShardId, request: Request) -> Self {
         let shards = request.shards(network).into_iter().map(|shard| (shard, None)).collect();
         let digest = request.digest(network);
-        Self { home, body: Some((request, digest)), shards }
+        let (submitter, epoch) = (request.key.submitter, network.epoch());
+        Self {
+            home,
+            submitter,
+            epoch,
+            is_of_former_home: false,
+            body: Some((request, digest)),
+            shards,
+        }
     }
 
-    pub fn of_lookup(home: ShardId) -> Self {
-        Self { home, body: None, shards: smallvec![(home, None)] }
+    pub fn of_lookup(network: &Network, submitter: CooperativeId) -> Self {
+        let (home, epoch) = (network.shard_of(submitter).expect("it exists"), network.epoch());
+        Self {
+            home,
+            submitter,
+            epoch,
+            is_of_former_home: false,
+            body: None,
+            shards: smallvec![(home, None)],
+        }
+    }
+
+    pub fn home(&self) -> ShardId {
+        self.home
+    }
+
+    /// Expects the decision under this network's placement, unless it has come. Returns home.
+    pub fn follow_placement(&mut self, network: &Network) -> ShardId {
+        if self.epoch != network.epoch() && self.of_home().is_none() {
+            self.place(network);
+        }
+        self.home
+    }
+
+    /// Goes by one epoch's placement. It keeps the proofs of the shards that are involved then too.
+    fn place(&mut self, then: &Network) {
+        (self.home, self.epoch) =
+            (then.shard_of(self.submitter).unwrap_or(self.home), then.epoch());
+        let involved = self.body.as_ref().map_or(vec![self.home], |(it, _)| it.shards(then));
+        self.shards.retain(|(shard, _)| involved.contains(shard));
+        involved.into_iter().for_each(|shard| _ = self.involve(shard));
+    }
+
+    /// Whether this is a block of the shard that was home in its epoch.
+    fn is_homes(&self, network: &Network, block: &Header) -> bool {
+        network.home_in(self.submitter, block.epoch()) == Some(block.shard)
     }
 
     pub fn lacks_body(&self) -> bool {
@@ -50,18 +101,26 @@ impl Proofs {
 
     /// Whether this decision on the call's id would bring it nearer its end. Whatever home decided
     /// does; from another shard, only the commit that is awaited.
-    pub fn wants(&self, shard: ShardId, decision: &Decision) -> bool {
+    pub fn wants(&self, network: &Network, block: &Header, decision: &Decision) -> bool {
+        let shard = block.shard;
+        if self.is_homes(network, block) {
+            return self.of_home().is_none();
+        }
         // Until a lookup has the request, only a shard's certificate says that the shard is involved.
         let may_be_involved = self.lacks_body() && self.shards.iter().all(|it| it.0 != shard);
         (self.lacks(shard) || may_be_involved)
-            && (shard == self.home || self.is_awaited_commit(decision))
+            && shard != self.home
+            && self.is_awaited_commit(decision)
     }
 
     /// Takes a decision that it [wants](Self::wants).
     pub fn add(&mut self, network: &Network, evidence: Evidence) {
-        let shard = evidence.finality.header().shard;
+        let block = evidence.finality.header();
+        let (shard, epoch, is_homes) = (block.shard, block.epoch(), self.is_homes(network, block));
         *self.involve(shard) = Some(evidence);
-        if shard == self.home {
+        if is_homes {
+            (self.home, self.is_of_former_home) =
+                (shard, network.has_moved_since(self.submitter, epoch));
             self.accept_withdrawal(network);
             self.follow_home(network);
         }
@@ -93,15 +152,14 @@ impl Proofs {
         }
     }
 
-    /// Goes by the shards that the request involved when home committed it.
+    /// Goes by the shards that the request involved when home decided it.
     fn follow_home(&mut self, network: &Network) {
-        let commit = self.home_decision().filter(|it| self.is_awaited_commit(it));
-        if let Some((commit, (request, _))) = commit.zip(self.body.as_ref())
-            && usize::from(commit.shards) != self.shards.len()
-        {
-            let involved = request.shards(network);
-            self.shards.retain(|(shard, _)| involved.contains(shard));
-            involved.into_iter().for_each(|shard| _ = self.involve(shard));
+        let Some(Evidence { finality, proof }) = self.of_home() else { return };
+        let (epoch, decision) = (finality.header().epoch(), proof.decision);
+        let has_more =
+            self.is_awaited_commit(&decision) && usize::from(decision.shards) != self.shards.len();
+        if epoch != self.epoch || has_more {
+            self.place(network.at(epoch).expect("its header has been verified"));
         }
     }
 

@@ -16,7 +16,7 @@
 //! Replicas relay only from memory, and a commit leaves that when its segment ends, however young it is.
 //! So a lookup or a repeat of an old commit is a read of history, and does not wait for a spare link.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, mem, time::Duration};
 
 use tallyport_protocol::{FAULTS, Few, QUORUM, ReplicaId, RequestKey, ShardId, Timing};
 use tokio::sync::oneshot::Sender;
@@ -169,6 +169,19 @@ impl Wait {
         }
     }
 
+    /// Turns to the home that its proofs expect now. Nothing that any shard has said so far counts.
+    pub fn follow_move(&mut self, now: Moment, routes: &mut Routes) {
+        let former = mem::replace(&mut self.home, self.proofs.home());
+        let home = self.home;
+        routes.follow(now, home);
+        let place = (self.call == Call::New).then(|| (home, routes.progress(home).expect(now)));
+        (self.places, self.talks) = (place.into_iter().collect(), BTreeMap::new());
+        let asked = [former].into_iter().chain(self.is_lookup().then_some(home));
+        for replica in Vec::from_iter(asked.flat_map(|it| routes.followed(it)).flatten()) {
+            routes.outbox.lookup(replica, self.key);
+        }
+    }
+
     pub fn is_lookup(&self) -> bool {
         matches!(self.call, Call::Lookup | Call::Inquiry)
     }
@@ -212,6 +225,8 @@ impl Wait {
         (self.asked_at, self.retries) = (now, 0);
         let age_ms = routes.date_ms(now).saturating_sub(commit.finality.header().time_ms);
         let age = match self.call {
+            // A former home relays nothing.
+            _ if self.proofs.is_of_former_home => Duration::MAX,
             Call::New => Duration::ZERO,
             Call::Repeat | Call::Lookup => Duration::from_millis(age_ms),
             Call::Inquiry => Duration::MAX,
@@ -286,7 +301,9 @@ impl Wait {
         let Relayed { dials_from, is_old, .. } = self.relayed?;
         let (key, home, mut unlinked) = (self.key, self.home, Vec::new());
         let (is_first, is_unrationed) = (self.retries == 0, self.is_unrationed(now));
-        routes.follow(now, home);
+        if !self.proofs.is_of_former_home {
+            routes.follow(now, home);
+        }
         let dialled = self.proofs.lacking().filter(|_| dials_from <= now);
         for shard in (!is_old).then_some(home).into_iter().chain(dialled) {
             let asked = &mut self.talks.entry(shard).or_default().asked;

@@ -19,6 +19,7 @@ use tallyport_protocol::{
 use super::{
     leftovers::Leftovers,
     long_proofs::Merit,
+    progress::Place,
     routes::Routes,
     wait::{Wait, WaitId},
     window::{NARROW_FOR, Window},
@@ -134,9 +135,9 @@ impl Waits {
         self.waits[id.1].is_shed = true;
     }
 
-    /// Whether any wait needs this decision from `shard`.
-    pub fn wants(&self, shard: ShardId, decision: &Decision) -> bool {
-        self.on(decision.key).any(|wait| wait.proofs.wants(shard, decision))
+    /// Whether any wait needs this decision of this block.
+    pub fn wants(&self, block: &Header, decision: &Decision) -> bool {
+        self.on(decision.key).any(|wait| wait.proofs.wants(&self.network, block, decision))
     }
 
     /// Whether a wait for this id has had to ask again for relayed proofs.
@@ -162,17 +163,19 @@ impl Waits {
         routes: &mut Routes,
     ) -> Option<Duration> {
         let (decision, mut news) = (evidence.proof.decision, None);
-        if self.network.shard_of(decision.key.submitter) == Some(shard) {
+        let epoch = evidence.finality.header().epoch();
+        if self.network.home_in(decision.key.submitter, epoch) == Some(shard) {
             self.follow_home(now, &decision);
         }
         // The last is no copy.
         let mut copies = iter::repeat_n(evidence, self.on(decision.key).count());
         self.update_all(decision.key, |wait, network, leftovers| {
-            if wait.proofs.wants(shard, &decision)
-                && let Some(evidence) = copies.next()
+            if let Some(evidence) = copies.next()
+                && wait.proofs.wants(network, evidence.finality.header(), &decision)
             {
                 news = news.or(wait.awaited_for(now));
                 wait.proofs.add(network, evidence);
+                wait.home = wait.proofs.home();
                 if shard == wait.home {
                     leftovers.give_to(network, decision.key, &mut wait.proofs);
                 }
@@ -284,6 +287,29 @@ impl Waits {
         for id in Vec::from_iter(undone.map(|(slot, it)| (it.wait.key, slot))) {
             self.remove(id).fail(Error::Unknown { key: id.0, too_old: false });
         }
+    }
+
+    /// Has every call that lacks home's decision expect it under the present placement. Returns the places that new requests
+    /// of the cooperatives that have `moved` get at their new homes.
+    pub fn follow_moves(
+        &mut self,
+        now: Moment,
+        moved: &BTreeSet<CooperativeId>,
+        routes: &mut Routes,
+    ) -> BTreeMap<WaitId, Place> {
+        let open = self.waits.iter().filter(|(_, it)| it.needs_home);
+        let mut open = Vec::from_iter(open.map(|(slot, it)| (it.wait.place(it.wait.home), slot)));
+        open.sort_unstable();
+        let mut places = BTreeMap::new();
+        for (_, slot) in open {
+            let wait = &mut self.waits[slot].wait;
+            wait.proofs.follow_placement(&self.network);
+            if moved.contains(&wait.key.submitter) {
+                wait.follow_move(now, routes);
+                places.extend(wait.place(wait.home).map(|it| ((wait.key, slot), it)));
+            }
+        }
+        places
     }
 
     /// Drops every wait.

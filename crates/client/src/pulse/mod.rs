@@ -12,7 +12,7 @@ mod watch;
 use std::time::Duration;
 
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
-use tallyport_protocol::{FAULTS, Header, ReplicaId, ShardId};
+use tallyport_protocol::{CooperativeId, FAULTS, Header, ReplicaId, ShardId};
 
 pub(crate) use self::sharing::Takings;
 pub use self::watch::PulseWatch;
@@ -45,15 +45,28 @@ impl Client {
         self.next_taking(shard).await.ok_or(Error::Unavailable(shard))
     }
 
-    /// A [pulse](Self::pulse) for a read, which waits no longer than the client's [deadline](crate::Config::deadline).
+    /// The [pulse](Self::pulse) of a cooperative's home. If that shows that the cooperative has moved, it takes the new home's.
+    pub async fn pulse_of(&self, cooperative: CooperativeId) -> Result<Pulse, Error> {
+        loop {
+            let network = self.network();
+            let home =
+                network.shard_of(cooperative).ok_or(Error::NoSuchCooperative(cooperative))?;
+            let pulse = self.pulse(home).await;
+            if !self.network.has_moved_since(cooperative, network.epoch()) {
+                return pulse;
+            }
+        }
+    }
+
+    /// That [pulse](Self::pulse_of) for a read, which waits no longer than the client's [deadline](crate::Config::deadline).
     /// So a failure does not show that the shard is stalled.
-    pub async fn pulse_in_time(&self, shard: ShardId) -> Result<Pulse, Error> {
+    pub async fn pulse_in_time(&self, cooperative: CooperativeId) -> Result<Pulse, Error> {
         let clock = &self.shared.clock;
         let deadline = clock.elapsed().saturating_add(self.deadline);
         tokio::select! {
             biased;
-            pulse = self.pulse(shard) => pulse,
-            () = clock.sleep_until(deadline) => Err(Error::Unavailable(shard)),
+            pulse = self.pulse_of(cooperative) => pulse,
+            () = clock.sleep_until(deadline) => Err(Error::Unavailable(self.readable(cooperative)?)),
         }
     }
 

@@ -40,7 +40,7 @@ use std::{
     time::Duration,
 };
 
-use tallyport_protocol::{Entry, Series};
+use tallyport_protocol::{CooperativeId, Entry, Series};
 use tokio::sync::Mutex as Turn;
 
 pub(crate) use self::search::Scope;
@@ -132,6 +132,11 @@ impl Client {
 }
 
 impl<C: Copies> Statements<C> {
+    /// Whose they are.
+    pub fn cooperative(&self) -> CooperativeId {
+        self.series.cooperative()
+    }
+
     /// The first `limit` selected entries, or fewer, as of a block no older than any that the client
     /// has seen of the shard.
     ///

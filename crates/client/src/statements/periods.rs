@@ -50,7 +50,7 @@ impl<C: Copies> Statements<C> {
         if period.is_over {
             return Ok(period);
         }
-        self.client.pulse_in_time(self.sources.shard).await?;
+        self.client.pulse_in_time(self.series.cooperative()).await?;
         self.period_as_seen(dates_ms).await
     }
 

@@ -69,7 +69,7 @@ impl<C: Copies> Statements<C> {
         // A quiet account's links rule out the rest of a large cooperative's entries without reading them.
         let by_links = async {
             self.sleep(LINKS_AFTER).await;
-            self.client.pulse_in_time(self.sources.shard).await?;
+            self.client.pulse_in_time(self.series.cooperative()).await?;
             // All such walks together have one read under way, so they cannot crowd the index's reads out.
             let turn = self.linking.lock().await;
             let account = self.client.balance(self.account(member)).await?.account;
@@ -144,7 +144,7 @@ impl<C: Copies> Statements<C> {
                 |after: u64| nearest_gap(&progress, after.max(pruned)..latest, likeliest);
             if scope == Scope::All && pulse.is_none() && gap_after(likeliest).is_none() {
                 // The replica that gave the count may be behind, so this does not wait for all the past to be read.
-                pulse = Some(self.client.pulse_in_time(self.sources.shard).await?);
+                pulse = Some(self.client.pulse_in_time(self.series.cooperative()).await?);
                 bearings = Some(Bearings { floor, likeliest, latest: self.latest().await? });
             } else if let Some(gap) = gap_after(floor) {
                 self.read(gap).await?;

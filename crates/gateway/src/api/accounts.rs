@@ -45,9 +45,11 @@ pub async fn get_account(
     Fresh(deadline): Fresh,
 ) -> Answer<Json<Account>> {
     check_own(&gateway, account.0)?;
-    let Balance { account: state, shard, height, .. } =
+    let Balance { account: state, shard, proof, .. } =
         gateway.dispatcher.in_time(deadline, read(&gateway, account.0)).await??;
     let protocol::Account { balance, held, status, .. } = state;
+    let height =
+        gateway.dispatcher.network().height_for(account.0.cooperative, &proof.certified.header);
     Ok(Json(Account { account, status, balance: balance.0, held: held.0, shard: shard.0, height }))
 }
 

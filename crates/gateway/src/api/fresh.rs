@@ -28,7 +28,7 @@ pub struct Seen(
 impl Seen {
     /// That block, or any higher one that was shown to a cooperative behind the same port.
     pub fn or_shown_by(&self, gateway: &Gateway) -> u64 {
-        self.0.unwrap_or(0).max(gateway.neighbours.height(gateway.shard()))
+        self.0.unwrap_or(0).max(gateway.neighbours.height_of(gateway.dispatcher.cooperative))
     }
 }
 
@@ -61,7 +61,7 @@ impl FromRequestParts<Arc<Gateway>> for Fresh {
 
 /// Sees to it that what is read next reflects all that the shard had committed before this call.
 pub async fn await_present(gateway: &Gateway) -> Answer<()> {
-    gateway.dispatcher.client.pulse(gateway.shard()).await?;
+    gateway.dispatcher.client.pulse_of(gateway.dispatcher.cooperative).await?;
     Ok(())
 }
 

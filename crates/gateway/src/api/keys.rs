@@ -113,7 +113,7 @@ async fn find_undated(gateway: &Gateway, key: UndatedKey, deadline: Deadline) ->
     let (dispatcher, client) = (&gateway.dispatcher, gateway.client());
     let read = async {
         // Another gateway may have made an attempt a moment ago.
-        client.pulse(dispatcher.shard).await?;
+        client.pulse_of(dispatcher.cooperative).await?;
         match client.network().has_once_keys() {
             true => client.key_record(dispatcher.cooperative, &key).await.map(Some),
             false => Ok(None),

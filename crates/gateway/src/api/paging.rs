@@ -160,7 +160,7 @@ async fn show(
     let (mut page, mut period) = read().await?;
     let mut lacks_pulse = until.is_none() && period.map_or(before_ms.is_some(), |it| !it.is_over);
     if lacks_pulse && !page.has_more() {
-        gateway.client().pulse_in_time(gateway.shard()).await?;
+        gateway.client().pulse_in_time(gateway.dispatcher.cooperative).await?;
         ((page, period), lacks_pulse) = (read().await?, false);
     }
     if let Some(account) = account.filter(|_| page.entries.is_empty()) {

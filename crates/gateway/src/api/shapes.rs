@@ -349,7 +349,11 @@ impl Request {
         let at_fault = request
             .account_of(leg)
             .filter(|_| reason != Reason::Expired && !request.is_withdrawal());
-        let silent = request.unavailable_shard(network, leg);
+        let then = match &record.stage {
+            Stage::Decided(decided) => network.at(decided.homes_block(network).epoch()).ok(),
+            _ => None,
+        };
+        let silent = request.unavailable_shard(then.unwrap_or(network), leg);
         let silent = silent.filter(|_| reason == Reason::ShardUnavailable);
         let reason = match record.is_unsigned() || reason == Reason::NotSigned {
             true => AbortReason::Unsigned,

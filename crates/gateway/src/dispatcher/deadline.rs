@@ -74,7 +74,7 @@ impl Dispatcher {
         deadline: Deadline,
         step: F,
     ) -> Result<F::Output, client::Error> {
-        self.by(deadline.ends, step).await.ok_or(client::Error::Unavailable(self.shard))
+        self.by(deadline.ends, step).await.ok_or(client::Error::Unavailable(self.shard()))
     }
 
     /// The future's output, if that comes by this time.

@@ -142,7 +142,6 @@ pub struct Dispatcher {
     /// Whom it acts for.
     pub cooperative: CooperativeId,
     /// That cooperative's shard.
-    pub shard: ShardId,
     /// Its connection to the network.
     pub client: Client,
     /// Whether the stores have used up their share of the disk.
@@ -214,10 +213,12 @@ impl Dispatcher {
         parts: Parts,
     ) -> Result<(Arc<Self>, impl Future<Output = Infallible> + Send + 'static), client::Error> {
         let Parts { cooperative, client, clock, request_store, unsettled, metrics } = parts;
-        let shard = client.network().shard_of(cooperative);
+        client
+            .network()
+            .shard_of(cooperative)
+            .ok_or(client::Error::NoSuchCooperative(cooperative))?;
         let dispatcher = Arc::new(Self {
             cooperative,
-            shard: shard.ok_or(client::Error::NoSuchCooperative(cooperative))?,
             cases: Cases::new(&client).into(),
             client,
             is_full: AtomicBool::default(),
@@ -235,8 +236,9 @@ impl Dispatcher {
         let filed = unsettled.into_iter().map(|record| dispatcher.take_up(record, None).0);
         filed.for_each(|case| case.filed.store(1 + case.record.get().consents.len(), SeqCst));
         let timer = dispatcher.clone();
-        let time =
-            async move { timer.timekeeper.run(&timer.client, &*timer.clock, timer.shard).await };
+        let time = async move {
+            timer.timekeeper.run(&timer.client, &*timer.clock, timer.cooperative).await
+        };
         Ok((dispatcher, join(own_lane, time).map(|((), never)| never)))
     }
 
@@ -321,7 +323,8 @@ impl Dispatcher {
         if record.key != key {
             Arc::make_mut(&mut record).key = key;
         }
-        let decided_at = record.decision().and_then(|it| it.heights().remove(&self.shard));
+        let decided_at = record.decision().map(|it| it.homes_block(self.network()));
+        let decided_at = decided_at.map(|it| self.network().height_for(self.cooperative, it));
         let was_decided =
             decided_at.is_some_and(|decided_at| decided_at <= height.max(seen.unwrap_or(0)));
         Ok(Accepted { record, is_replay: !is_new || was_decided })
@@ -396,9 +399,14 @@ impl Dispatcher {
         Ok(Some(record))
     }
 
-    /// The highest block of the cooperative's shard that any answer so far can have rested on.
+    /// Where the cooperative lives now.
+    pub fn shard(&self) -> ShardId {
+        self.network().shard_of(self.cooperative).expect("no cooperative is removed")
+    }
+
+    /// The highest of the [cooperative's heights](tallyport_protocol::Directory::height_for) that any answer so far can have rested on.
     pub fn seen(&self) -> u64 {
-        self.client.height(self.shard)
+        self.client.height_of(self.cooperative)
     }
 
     /// Sees to it that no later read is older than any answer of this gateway, even one from before
@@ -414,11 +422,11 @@ impl Dispatcher {
         if self.seen() < seen {
             self.client.balance(AccountId { cooperative: self.cooperative, member: 0 }).await?;
         }
-        let seen = self.client.unless_undone(self.shard, seen).await?;
+        let seen = self.client.unless_undone(self.cooperative, seen).await?;
         if self.seen() < seen {
-            self.client.pulse(self.shard).await?;
+            self.client.pulse_of(self.cooperative).await?;
         }
-        if self.seen() < seen { Err(Refusal::Unreached(self.shard, seen)) } else { Ok(()) }
+        if self.seen() < seen { Err(Refusal::Unreached(self.shard(), seen)) } else { Ok(()) }
     }
 
     /// The shard's date, unless the gateway's clock is far from it.
@@ -490,7 +498,7 @@ impl Dispatcher {
             match self.by(deadline.history_ends(), search).await {
                 Some(Ok(Some(case))) => return Ok(case),
                 Some(Ok(None) | Err(Refusal::NeverDecided(_))) => {}
-                Some(Err(_)) | None => return Err(client::Error::Unavailable(self.shard).into()),
+                Some(Err(_)) | None => return Err(client::Error::Unavailable(self.shard()).into()),
             }
         }
         Err(self.refuse_for_cpu().await)
@@ -519,7 +527,7 @@ impl Dispatcher {
                     }
                 }
                 () = self.clock.sleep_until(deadline.history_ends()) => {
-                    return Err(client::Error::Unavailable(self.shard).into());
+                    return Err(client::Error::Unavailable(self.shard()).into());
                 }
             }
         }
@@ -538,7 +546,7 @@ impl Dispatcher {
                     Some(Ok(None) | Err(Refusal::NeverDecided(_))) if !now.is_guess => {
                         return Err(refusal);
                     }
-                    _ => return Err(client::Error::Unavailable(self.shard).into()),
+                    _ => return Err(client::Error::Unavailable(self.shard()).into()),
                 }
             }
         }
@@ -557,7 +565,7 @@ impl Dispatcher {
                 }
                 // Home's commit is enough, while another shard's proof is still to come.
                 Err(client::Error::InFlight { action, .. }) if *action == request.action => {}
-                Err(_) if has_paid => return Err(client::Error::Unavailable(self.shard).into()),
+                Err(_) if has_paid => return Err(client::Error::Unavailable(self.shard()).into()),
                 Err(_) => return Err(refusal),
             }
         }
@@ -623,7 +631,7 @@ impl Dispatcher {
             let ended = case.record.once(|record| !record.is_open());
             self.by(deadline.history_ends(), ended)
                 .await
-                .ok_or(client::Error::Unavailable(self.shard))?;
+                .ok_or(client::Error::Unavailable(self.shard()))?;
         }
         Ok(())
     }
@@ -675,7 +683,7 @@ impl Dispatcher {
     /// The same, or `None` if home will never take the id. Fails if a withdrawal might still use it up.
     async fn closed_case_of(&self, id: RequestId) -> Result<Option<Arc<Case>>, Refusal> {
         match self.case_of(id).await {
-            Ok(None) => Err(client::Error::Unavailable(self.shard).into()),
+            Ok(None) => Err(client::Error::Unavailable(self.shard()).into()),
             Err(
                 Refusal::NeverDecided(_)
                 | Refusal::Client(client::Error::Unknown { too_old: true, .. }),

@@ -7,7 +7,7 @@
 use std::{convert::Infallible, time::Duration};
 
 use tallyport_client::{Client, Clock, WrongClock};
-use tallyport_protocol::ShardId;
+use tallyport_protocol::CooperativeId;
 use tokio::sync::Notify;
 
 use super::watched::Watched;
@@ -59,11 +59,16 @@ impl Now {
 }
 
 impl Timekeeper {
-    pub async fn run(&self, client: &Client, clock: &dyn Clock, shard: ShardId) -> Infallible {
+    pub async fn run(
+        &self,
+        client: &Client,
+        clock: &dyn Clock,
+        cooperative: CooperativeId,
+    ) -> Infallible {
         let mut has_pulsed = false;
         loop {
             let setting_ms = setting(clock);
-            let pulse = client.pulse(shard).await.ok();
+            let pulse = client.pulse_of(cooperative).await.ok();
             let ahead_ms = pulse.map(|pulse| pulse.ahead_ms);
             has_pulsed |= pulse.is_some();
             self.latest.update(|it| *it = Some(Comparison { setting_ms, ahead_ms, has_pulsed }));

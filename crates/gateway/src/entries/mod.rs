@@ -87,8 +87,7 @@ pub struct Progress {
 
 fn owner(client: &Client, cooperative: CooperativeId) -> Owner {
     let network = client.network();
-    let resume = network.shard_of(cooperative).and_then(|home| network.last_resume(home));
-    (resume.unwrap_or(network.id()), cooperative)
+    (network.last_resume_of(cooperative).unwrap_or(network.id()), cooperative)
 }
 
 impl Entries {

@@ -9,7 +9,7 @@ use std::{convert::Infallible, fs, path::PathBuf, time::Duration};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use parking_lot::Mutex;
 use tallyport_client::CURSOR_STEP;
-use tallyport_protocol::{Digest, Network, Series, ShardId, decode_first, encode};
+use tallyport_protocol::{CooperativeId, Digest, Network, Series, decode_first, encode};
 use tokio::time::sleep;
 
 use super::Start;
@@ -67,15 +67,15 @@ impl Cursor {
         (after > 0 && set_ms > 0 && !self.was_saved).then_some(set_ms)
     }
 
-    /// How many of the shard's resumes have been allowed for.
-    pub fn resumes(&self, network: &Network, shard: ShardId) -> usize {
+    /// How many of the cooperative's resumes have been allowed for.
+    pub fn resumes(&self, network: &Network, own: CooperativeId) -> usize {
         let Place { delivered, epoch } = *self.place.lock();
-        *self.last_resume.lock() = network.resumes(shard).next_back().map_or(0, |it| it.0);
+        *self.last_resume.lock() = network.resumes_of(own).next_back().map_or(0, |it| it.0);
         if epoch <= network.epoch() {
             // Release 0.2.0 kept any epoch.
             self.move_to(delivered, epoch);
         }
-        let allowed_for = network.resumes(shard).filter(|(began, _)| *began <= epoch);
+        let allowed_for = network.resumes_of(own).filter(|(began, _)| *began <= epoch);
         allowed_for.count().max((delivered / CURSOR_STEP) as usize)
     }
 
@@ -144,7 +144,7 @@ mod tests {
         fs::write(&path, seal(Place { delivered: 70, epoch: 1 }, owner, start)).unwrap();
         // An epoch that the manifest lacks may be a resume's.
         for (network, epoch) in [(&first, 1), (&amended, 0)] {
-            Cursor::open(path.clone(), owner, start).resumes(network, ShardId(0));
+            Cursor::open(path.clone(), owner, start).resumes(network, CooperativeId(0));
             let kept = *Cursor::open(path.clone(), owner, start).place.lock();
             assert_eq!((kept.delivered, kept.epoch), (70, epoch));
         }

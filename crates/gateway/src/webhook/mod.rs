@@ -186,7 +186,7 @@ impl Webhook {
     ) -> Result<Infallible, Unreadable> {
         let (standing, most) = (&self.standings[stream as usize], endpoint.batch.unwrap_or(1));
         if let Some(ordered_ms) = cursor.ordered_ms()
-            && self.began_after(network, stream, ordered_ms).await?
+            && self.began_after(stream, ordered_ms).await?
         {
             // The order was about an earlier network's cursors.
             cursor.move_to(0, 0);
@@ -202,7 +202,7 @@ impl Webhook {
         }
         // One replica that is cut off can say that there is nothing new, which must not end any trouble.
         if first.entries.is_empty() && standing.lock().error.is_some() {
-            self.client.pulse(network.shard_of(self.cooperative).expect("it has a feed")).await?;
+            self.client.pulse_of(self.cooperative).await?;
         }
         unsent.extend(first.entries);
         let mut sizing = Sizing::default();
@@ -236,13 +236,8 @@ impl Webhook {
     }
 
     /// Whether a stream is proved to have no event from before a time.
-    async fn began_after(
-        &self,
-        network: &Network,
-        stream: Stream,
-        time_ms: u64,
-    ) -> Result<bool, client::Error> {
-        self.client.pulse(network.shard_of(self.cooperative).expect("it is served")).await?;
+    async fn began_after(&self, stream: Stream, time_ms: u64) -> Result<bool, client::Error> {
+        self.client.pulse_of(self.cooperative).await?;
         let statements = self.client.statements(stream.of(self.cooperative), ())?;
         match statements.stretches(0, &(0..time_ms)).await {
             Err(client::Error::TooOld { .. }) => Ok(false),
@@ -263,9 +258,9 @@ impl Webhook {
     ) -> Result<u64, client::Error> {
         let series = stream.of(self.cooperative);
         let statements = self.client.statements(series, ())?;
-        let shard = network.shard_of(self.cooperative).expect("it has statements");
+        let own = self.cooperative;
         for (place, (epoch, _)) in
-            network.resumes(shard).enumerate().skip(cursor.resumes(network, shard))
+            network.resumes_of(own).enumerate().skip(cursor.resumes(network, own))
         {
             let kept = statements.kept_by_resume(place, u64::MAX).await?;
             let undone = kept..(place as u64 + 1) * CURSOR_STEP;
@@ -273,7 +268,7 @@ impl Webhook {
             self.deliver(stream, receiver, &mut Sizing::default(), make).await;
             cursor.move_to((kept % CURSOR_STEP).min(cursor.delivered() % CURSOR_STEP), *epoch);
         }
-        let is_known = cursor.resumes(network, shard) <= network.resumes(shard).count();
+        let is_known = cursor.resumes(network, own) <= network.resumes_of(own).count();
         Ok(if is_known { cursor.delivered() % CURSOR_STEP } else { cursor.delivered() })
     }
 

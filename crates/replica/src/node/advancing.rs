@@ -252,10 +252,10 @@ impl Node {
         Step::Final(block.header.height).note(block.header.view);
         post.deliver(self.consensus.watch_final(&block.header));
         if self.consensus.is_voting() {
-            if let Some(decided @ (decisions, _)) = &finalized.decided {
+            if let Some(decided) = &finalized.decided {
                 self.service.announce(post, decided);
                 post.deliver(self.relay.publish(host, decided));
-                self.relay.decided(host, decisions, &mut self.rng);
+                self.relay.decided(host, decided, &mut self.rng);
             }
             let date_ms = self.pacemaker.date_ms(&*host.clock);
             let elapsed_ms = self.chain.ledger().settled().elapsed_ms(date_ms);

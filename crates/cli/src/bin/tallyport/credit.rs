@@ -40,7 +40,7 @@ pub async fn run(Args { cooperative, entry, out, session }: Args) -> Result<Answ
         match client.credit(cooperative, number).await? {
             // That is one replica's word, as of a block that may be old.
             Err(Unprovable::NoSuchEntry) => {
-                client.pulse_in_time(shard).await?;
+                client.pulse_in_time(cooperative).await?;
                 client.credit(cooperative, number).await
             }
             answer => Ok(answer),

@@ -17,7 +17,7 @@ use serde_json::{Value, json};
 use tallyport::folder::NetworkFolder;
 use tallyport_client::{self as network, Config};
 use tallyport_gateway::Iban;
-use tallyport_protocol::{AccountId, CooperativeId, MAX_EXACT, RequestKey, ShardId};
+use tallyport_protocol::{AccountId, CooperativeId, MAX_EXACT, RequestKey};
 use tokio::time::{Instant, timeout_at};
 
 use crate::{
@@ -118,12 +118,12 @@ impl Gateway {
     fn follower(&self, cooperative: CooperativeId) -> Result<Option<Follower>> {
         let folder = NetworkFolder::open(&self.dir)?;
         let keys = folder.credentials_of([cooperative]).ok();
-        let Some((keys, home)) = keys.zip(folder.home_of(cooperative)) else { return Ok(None) };
+        let Some(keys) = keys else { return Ok(None) };
         let sightings = Closing(Sightings::of(&folder));
         let config = Config { deadline: self.timeout, ..sightings.0.config()? };
         let client = network::Client::connect(folder.live_network().clone(), keys, config)?;
         let deadline = Instant::now() + self.timeout;
-        Ok(Some(Follower { client, cooperative, home, deadline, _sightings: sightings }))
+        Ok(Some(Follower { client, cooperative, deadline, _sightings: sightings }))
     }
 
     fn call(&self, owner: CooperativeId, method: Method, route: &str) -> Result<RequestBuilder> {
@@ -150,7 +150,6 @@ impl Gateway {
 struct Follower {
     client: network::Client,
     cooperative: CooperativeId,
-    home: ShardId,
     deadline: Instant,
     _sightings: Closing,
 }
@@ -158,7 +157,7 @@ struct Follower {
 impl Follower {
     /// Sees every shard's proof of each request that a pacs.002 names, and a block of home as high as the gateway's.
     async fn follow(&self, seen: u64, message: &str) -> Result<(), network::Error> {
-        let Self { ref client, cooperative: submitter, home, .. } = *self;
+        let Self { ref client, cooperative: submitter, .. } = *self;
         let ids = message.split("<TxInfAndSts>").skip(1).filter_map(|status| {
             let (_, rest) = status.split_once("<TxSts>ACSC<")?.1.split_once("<AcctSvcrRef>")?;
             rest.split_once('<')?.0.parse().ok()
@@ -166,11 +165,11 @@ impl Follower {
         // A successor has no proof of what its predecessor paid.
         let ids = ids.filter(|&id| !client.network().predates(id));
         try_join_all(ids.map(|id| client.lookup(RequestKey { submitter, id }))).await?;
-        if client.height(home) < seen {
+        if client.height_of(submitter) < seen {
             client.statement(submitter, u64::MAX).await?;
         }
-        if client.height(home) < seen {
-            client.pulse(home).await?;
+        if client.height_of(submitter) < seen {
+            client.pulse_of(submitter).await?;
         }
         Ok(())
     }
@@ -183,7 +182,7 @@ async fn ask(
 ) -> Result<Answer, (Verdict, anyhow::Error)> {
     let silent =
         |error| (Verdict::Unknown, anyhow::Error::new(error).context("the gateway did not answer"));
-    let seen = follower.as_ref().map_or(0, |it| it.client.height(it.home));
+    let seen = follower.as_ref().map_or(0, |it| it.client.height_of(it.cooperative));
     let response = call.header(SEEN, seen).send().await.map_err(silent)?;
     let seen = response.headers().get(SEEN).and_then(|it| it.to_str().ok()?.parse().ok());
     let (status, text) = (response.status(), response.text().await.map_err(silent)?);

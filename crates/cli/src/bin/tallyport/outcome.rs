@@ -36,6 +36,10 @@ pub fn about(key: RequestKey, verdict: Verdict, word: &str, outcome: &str) -> An
 pub fn of_receipt(network: &Network, receipt: &Receipt) -> Answer {
     let outcome = receipt.claimed_outcome().expect("a verified receipt has a proof");
     let headers = receipt.proofs.iter().map(|proof| proof.finality.header());
+    // A cooperative that it names may have moved since.
+    let submitter = receipt.request.key.submitter;
+    let homes = headers.clone().find(|it| network.home_in(submitter, it.epoch()) == Some(it.shard));
+    let network = homes.and_then(|it| network.at(it.epoch()).ok()).unwrap_or(network);
     let heights = headers.map(|header| (header.shard, header.height)).collect();
     Decided { request: &receipt.request, outcome, heights }.answer(network)
 }

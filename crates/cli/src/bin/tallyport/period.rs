@@ -5,7 +5,7 @@ use std::{ops::Range, time::Duration};
 use anyhow::{Result, ensure};
 use jiff::Timestamp;
 use tallyport_client::{Client, Error, Period, Statements};
-use tallyport_protocol::ShardId;
+use tallyport_protocol::CooperativeId;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::session::Session;
@@ -67,22 +67,28 @@ pub async fn find(
     let deadline = Instant::now() + session.timeout;
     loop {
         match statements.period(dates_ms).await {
-            Err(Error::Unavailable(shard)) if Instant::now() < deadline => {
-                await_pulse(client, shard, deadline).await?;
+            Err(Error::Unavailable(_)) if Instant::now() < deadline => {
+                await_pulse(client, statements.cooperative(), deadline).await?;
             }
             found => return found,
         }
     }
 }
 
-/// Tries a shard until it has a pulse.
-pub async fn await_pulse(client: &Client, shard: ShardId, deadline: Instant) -> Result<(), Error> {
+/// Tries a cooperative's home until it has a pulse.
+pub async fn await_pulse(
+    client: &Client,
+    at: CooperativeId,
+    deadline: Instant,
+) -> Result<(), Error> {
+    let home = || client.network().shard_of(at).ok_or(Error::NoSuchCooperative(at));
+    home()?;
     let trying = async {
-        while client.pulse(shard).await.is_err() {
+        while client.pulse_of(at).await.is_err() {
             sleep(PULSE_PAUSE).await;
         }
     };
-    timeout_at(deadline, trying).await.or(Err(Error::Unavailable(shard)))
+    timeout_at(deadline, trying).await.or(Err(Error::Unavailable(home()?)))
 }
 
 /// What people are told of figures whose period may not be over.

@@ -357,8 +357,7 @@ async fn due_ms(client: &Client, key: RequestKey) -> u64 {
     }
     let due_ms = key.id.time_ms().saturating_sub(client.network().rules().id_lead_ms.into());
     if unix_ms() < key.id.time_ms()
-        && let Some(home) = client.network().shard_of(key.submitter)
-        && let Ok(pulse) = client.pulse(home).await
+        && let Ok(pulse) = client.pulse_of(key.submitter).await
     {
         return due_ms.saturating_sub_signed(pulse.ahead_ms);
     }

@@ -173,7 +173,7 @@ async fn read<T>(
         (session.connect_to_read(AccountId::new(cooperative, 0))?, CooperativeId(cooperative));
     let shard = session.folder.home_of(cooperative).ok_or(Error::NoSuchCooperative(cooperative))?;
     let asking = async {
-        until_deadline(session, async || client.pulse(shard).await)
+        until_deadline(session, async || client.pulse_of(cooperative).await)
             .await
             .or(Err(Error::Unavailable(shard)))?;
         question(client.clone(), client.reservations(cooperative)?).await

@@ -85,7 +85,7 @@ pub async fn run(Args { whose, after, dates, balances, limit, session }: Args) -
     let shard = shard.ok_or(Error::NoSuchCooperative(whose.cooperative))?;
     let deadline = Instant::now() + session.timeout;
     let reading = async {
-        let is_fresh = period::await_pulse(&client, shard, deadline).await.is_ok();
+        let is_fresh = period::await_pulse(&client, whose.cooperative, deadline).await.is_ok();
         Ok((is_fresh, read(&client, whose.cooperative, selection, limit.get()).await?))
     };
     let read = session.unless_silent(&client, [shard], reading).await;

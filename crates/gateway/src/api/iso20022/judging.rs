@@ -102,7 +102,9 @@ impl Call<'_> {
             (Ok(key), ..) => key.id(),
         };
         let dispatcher = &self.gateway.dispatcher;
-        dispatcher.in_time(self.deadline, dispatcher.client.pulse(dispatcher.shard)).await??;
+        dispatcher
+            .in_time(self.deadline, dispatcher.client.pulse_of(dispatcher.cooperative))
+            .await??;
         // A `TxId` and an `RtrId` may be alike. If a question does not say which it has, only its very key does.
         let kind = carried.asks_of_return().map(usize::from);
         let names = kind.map_or(&names[..], |it| &names[it..=it]);

@@ -80,10 +80,17 @@ impl Relay {
     }
 
     /// Awaits the other shards' proofs of the commits that a block made as home.
-    pub fn decided(&mut self, host: &Host, decisions: &Decisions, rng: &mut impl CryptoRng) {
-        let home = Some(host.me.shard);
-        let own =
-            decisions.list.iter().filter(|it| host.network.shard_of(it.key.submitter) == home);
+    pub fn decided(
+        &mut self,
+        host: &Host,
+        (decisions, finality): &(Decisions, Finality),
+        rng: &mut impl CryptoRng,
+    ) {
+        let (home, epoch) = (Some(host.me.shard), finality.header().epoch());
+        let own = decisions
+            .list
+            .iter()
+            .filter(|it| host.network.home_in(it.key.submitter, epoch) == home);
         let own = own.zip(decisions.requests.iter().map(|signed| &signed.request));
         self.collector.decided(own, host.clock.elapsed(), rng);
     }

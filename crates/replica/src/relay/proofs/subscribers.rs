@@ -29,8 +29,12 @@ impl Subscribers {
         relay: ReplicaId,
         Subscription { cooperatives, mut keys }: Subscription,
     ) -> Vec<RequestKey> {
-        let residents = network.residents(relay.shard).iter().copied();
-        let own = Vec::from_iter(residents.filter(|it| cooperatives.binary_search(it).is_ok()));
+        // The relay may have heard of a move before this replica has.
+        let is_coming = |&it: &_| network.copy_of(it).is_some_and(|it| it.shard == relay.shard);
+        let coming = network.slots(relay.shard).iter().copied().filter(is_coming);
+        let residents = network.residents(relay.shard).iter().copied().chain(coming);
+        let mut own = Vec::from_iter(residents.filter(|it| cooperatives.binary_search(it).is_ok()));
+        own.sort_unstable();
         keys.truncate(MAX_ITEMS);
         keys.retain(|key| own.binary_search(&key.submitter).is_ok());
         if own.is_empty() {

@@ -80,6 +80,5 @@ pub async fn await_pulse(
     at: CooperativeId,
     patience: Duration,
 ) -> Result<(), Error> {
-    let shard = client.network().shard_of(at).ok_or(Error::NoSuchCooperative(at))?;
-    period::await_pulse(client, shard, Instant::now() + patience).await
+    period::await_pulse(client, at, Instant::now() + patience).await
 }

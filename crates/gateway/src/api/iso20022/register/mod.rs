@@ -117,9 +117,9 @@ struct Question {
 
 impl Register {
     pub fn new(dispatcher: &Dispatcher, folder: &Path) -> Self {
-        let Dispatcher { cooperative, shard, ref client, .. } = *dispatcher;
+        let Dispatcher { cooperative, ref client, .. } = *dispatcher;
         let (questions, unfiled, early_ids) = Default::default();
-        let ledger = Ledger { client: client.clone(), cooperative, shard };
+        let ledger = Ledger { client: client.clone(), cooperative };
         let (folder_name, closed_ms) = (folder.into(), Arc::new(u64::MAX.into()));
         let register =
             Self { ledger, folder: folder_name, questions, unfiled, early_ids, closed_ms };
@@ -178,7 +178,7 @@ impl Register {
             .clerk()
             .send(Question { names: names.iter().map(Name::of).collect(), id, reply })
             .await;
-        answer.await.map_err(|_| Error::Unavailable(self.ledger.shard))?
+        answer.await.map_err(|_| Error::Unavailable(self.ledger.shard()))?
     }
 }
 
@@ -302,8 +302,8 @@ impl Clerk {
 
     /// Reads every page of the period, as of a block no older than any that the gateway has seen. Returns whether that block is of format 3.
     async fn catch_up(&mut self) -> Result<bool, Error> {
-        let Ledger { client, cooperative, shard } = &self.ledger;
-        let resume = client.network().last_resume(*shard);
+        let Ledger { client, cooperative } = &self.ledger;
+        let resume = client.network().last_resume_of(*cooperative);
         let block = client.statement(*cooperative, u64::MAX).await?;
         let (present, under) = (block.time_ms / MINUTE_MS, Some((block.era, resume)));
         let oldest = present.saturating_sub(KEPT_MINUTES);
@@ -334,8 +334,8 @@ impl Clerk {
         self.read(self.copy.next.max(Place::first_of(oldest)), present, retained, Some(kept))
             .await?;
         // The gateway may have learnt of a resume only by asking.
-        if self.ledger.client.network().last_resume(self.ledger.shard) != resume {
-            return Err(Error::Unavailable(self.ledger.shard));
+        if self.ledger.client.network().last_resume_of(self.ledger.cooperative) != resume {
+            return Err(Error::Unavailable(self.ledger.shard()));
         }
         if self.copy.first_minute.is_some_and(|first| first < oldest) {
             *self.early_ids.lock() = None;
@@ -425,12 +425,17 @@ fn sheet(place: Place, decided: &Decided) -> Sheet {
 struct Ledger {
     client: Client,
     cooperative: CooperativeId,
-    shard: ShardId,
 }
 
 impl Ledger {
+    fn shard(&self) -> ShardId {
+        self.client.network().shard_of(self.cooperative).expect("no cooperative is removed")
+    }
+
+    /// Only a shard in format 3 lets a cooperative move.
     fn has_switched(&self) -> bool {
-        self.client.latest(self.shard).is_some_and(|it| it.header.has_format_3())
+        self.client.network().has_moved_since(self.cooperative, 0)
+            || self.client.latest(self.shard()).is_some_and(|it| it.header.has_format_3())
     }
 
     /// One minute's pages from a place on, the first place that a quorum says has none, and whether that one may be pruned.

@@ -80,7 +80,7 @@ impl Unfiled {
         let latest = gateway.client().balance(payer).await?.account.last_entry.number();
         let account = self.account(payer.member);
         let debits = &mut *account.lock().await;
-        let resume = gateway.dispatcher.network().last_resume(gateway.shard());
+        let resume = gateway.dispatcher.network().last_resume_of(gateway.dispatcher.cooperative);
         if debits.resume != resume {
             *debits = Debits { resume, ..Debits::default() };
         }
