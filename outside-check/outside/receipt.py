@@ -10,6 +10,7 @@ from ed25519_zebra import ed_verify
 
 MAGIC = b"tallyport receipt 1\n"
 ABSENCE_MAGIC = b"tallyport absence 1\n"
+MOVED_ABSENCE_MAGIC = b"tallyport absence 2\n"
 CREDIT_MAGIC = b"tallyport credit 1\n"
 PURPOSES = ("payment", "return", "reserve", "accept", "reject", "issue", "redeem", "expire")
 VOIDS = ("too_old", "too_far", "superseded", "held", "full")
@@ -202,25 +203,36 @@ class Reader:
         }
 
 
-def homes_in(manifest, epoch=None):
-    """The shard of each cooperative. The manifest is trusted, and all its amendments applied."""
+def stays_in(manifest, epoch=None):
+    """The shards of each cooperative so far. The manifest's amendments are trusted to apply."""
     amendments = manifest.get("amendments", [])
     require((epoch or 0) <= len(amendments), "epoch")
-    changes = (change for it in amendments[:epoch] for change in it["motion"]["changes"])
-    admitted = [change for change in changes if change["kind"] == "admit"]
-    return [cooperative["shard"] for cooperative in manifest["cooperatives"] + admitted]
+    stays, copies = [[cooperative["shard"]] for cooperative in manifest["cooperatives"]], {}
+    for change in (change for it in amendments[:epoch] for change in it["motion"]["changes"]):
+        if change["kind"] == "admit":
+            stays.append([change["shard"]])
+        if change["kind"] == "copy":
+            copies[change["cooperative"]] = change["to"]
+        if change["kind"] == "move":
+            stays[change["cooperative"]].append(copies.pop(change["cooperative"]))
+    return stays
+
+
+def homes_in(manifest, epoch=None):
+    """The shard of each cooperative."""
+    return [shards[-1] for shards in stays_in(manifest, epoch)]
 
 
 def cursor_in(manifest, cooperative, number, height):
-    """The cursor of an entry or a notice at this height. Each earlier resume adds to it."""
-    changes = (
-        change for it in manifest.get("amendments", ()) for change in it["motion"]["changes"]
-    )
-    resumes = [
-        change
-        for change in changes
-        if change["kind"] == "resume" and change["shard"] == homes_in(manifest, None)[cooperative]
-    ]
+    """The cursor of an entry or a notice at this height, to which each move has added 10^12.
+
+    Each earlier resume of the cooperative's shard adds to it."""
+    stays, moves, resumes = stays_in(manifest)[cooperative], 0, []
+    for amendment in manifest.get("amendments", ()):
+        for change in amendment["motion"]["changes"]:
+            moves += change["kind"] == "move" and change["cooperative"] == cooperative
+            if change["kind"] == "resume" and change["shard"] == stays[moves]:
+                resumes.append({"height": moves * 10**12 + change["height"]})
     earlier = (count for count, it in enumerate(resumes, start=1) if it["height"] < height)
     return max(earlier, default=0) * 10**13 + number
 
@@ -333,17 +345,32 @@ def signing_id(manifest, shard, view):
 
 def verify_absence(file, manifest):
     """The submitter and the id that were never decided."""
-    require(file.startswith(ABSENCE_MAGIC), "not_a_receipt")
+    require(file.startswith((ABSENCE_MAGIC, MOVED_ABSENCE_MAGIC)), "not_a_receipt")
     reader = Reader(file[len(ABSENCE_MAGIC) :])
-    submitter, id, signers = reader.number(4), reader.take(16), reader.number(1)
-    signatures = [reader.take(64) for _ in range(5)]
-    epoch = reader.number(4) if reader.at < len(reader.data) else 0
+    submitter, id = reader.number(4), reader.take(16)
+
+    def quorum():
+        return reader.number(1), [reader.take(64) for _ in range(5)]
+
+    quorums, has_moved = [quorum()], file.startswith(MOVED_ABSENCE_MAGIC)
+    epoch = reader.number(4) if has_moved or reader.at < len(reader.data) else 0
+    quorums += reader.many(quorum) if has_moved else []
     require(reader.at == len(reader.data), "encoding")
-    require(submitter < len(homes_in(manifest)), "request")
-    home = homes_in(manifest)[submitter]
-    named = signing_id(manifest, home, 2**64 - 1), submitter.to_bytes(4, "little"), id
-    keys = keys_in(manifest, home, epoch, 2**64 - 1)
-    verify_quorum(keys, signers, [(digest("absence", *named), it) for it in signatures])
+    require(submitter < len(stays_in(manifest)), "request")
+    named = submitter.to_bytes(4, "little"), id
+    if has_moved:
+        require(submitter < len(stays_in(manifest, epoch)), "signers")
+        stays = stays_in(manifest, epoch)[submitter]
+        homes = [stays[-1], *sorted(set(stays) - {stays[-1]})]
+        require(1 < len(homes) == len(quorums), "signers")
+        count = len(stays).to_bytes(4, "little")
+        message = digest("absence 2", bytes.fromhex(manifest["id"]), *named, count)
+    else:
+        homes = stays_in(manifest)[submitter][:1]
+        message = digest("absence", signing_id(manifest, homes[0], 2**64 - 1), *named)
+    for home, (signers, signatures) in zip(homes, quorums, strict=True):
+        keys = keys_in(manifest, home, epoch, 2**64 - 1)
+        verify_quorum(keys, signers, [(message, it) for it in signatures])
     return submitter, str(uuid.UUID(bytes=id))
 
 
@@ -360,7 +387,8 @@ def verify_credit(file, manifest):
     require(line["side"] == "credit" and cooperative < len(homes), "line")
     require(digest("books 2", root_of(leaf, position, path), rest) == block["books"], "path")
     verify_certificate(certificate, homes[cooperative], manifest)
-    cursor = cursor_in(manifest, cooperative, line["cursor"], block["height"])
+    moves = len(stays_in(manifest, block["epoch"])[cooperative]) - 1
+    cursor = cursor_in(manifest, cooperative, line["cursor"], moves * 10**12 + block["height"])
     return line | {"cursor": cursor, "height": block["height"], "booked_ms": block["booked_ms"]}
 
 

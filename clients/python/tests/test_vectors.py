@@ -15,6 +15,7 @@ from tallyport import (
     Receipt,
     Transfer,
     Unknown,
+    verify_absence,
     verify_credit,
     verify_lapse,
     verify_receipt,
@@ -25,7 +26,8 @@ Case = dict[str, Any]
 
 VECTORS = json.loads((Path(__file__).parents[3] / "vectors/receipts.json").read_bytes())
 ONCE_KEYS = json.loads((Path(__file__).parents[3] / "vectors/once-keys.json").read_bytes())
-VECTORS = {part: cases + ONCE_KEYS[part] for part, cases in VECTORS.items()}
+MOVES = json.loads((Path(__file__).parents[3] / "vectors/moves.json").read_bytes())
+VECTORS = {part: cases + ONCE_KEYS[part] + MOVES[part] for part, cases in VECTORS.items()}
 BOOKED = json.loads((Path(__file__).parents[3] / "vectors/booked.json").read_bytes())
 VECTORS["manifests"] += BOOKED["manifests"]
 LAPSES = json.loads((Path(__file__).parents[3] / "vectors/lapses.json").read_bytes())
@@ -141,6 +143,17 @@ def test_a_lapse_gets_its_stated_verdict(case: Case) -> None:
     else:
         ids = [str(id) for id in lapse.ids]
         verdict = {"proves": {"submitter": lapse.submitter, "until_ms": lapse.until_ms, "ids": ids}}
+    assert case | verdict == case
+
+
+@each(MOVES["absences"])
+def test_a_certificate_of_absence_gets_its_stated_verdict(case: Case) -> None:
+    try:
+        absence = verify_absence(*load(case))
+    except InvalidReceipt as failure:
+        verdict: Case = {"fails": failure.step}
+    else:
+        verdict = {"proves": {"submitter": absence.submitter, "id": str(absence.id)}}
     assert case | verdict == case
 
 

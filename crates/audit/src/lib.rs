@@ -8,12 +8,15 @@ use futures::{StreamExt, stream};
 use tallyport_client::{Client, Error, Snapshot, Unrestored};
 use tallyport_ledger::{
     Ledger, SnapshotError,
-    audit::{AuditError, Position, Totals, reconcile},
+    audit::{AuditError, Position, Totals, reconcile, straddled},
 };
 use tallyport_protocol::ShardId;
 
 /// How many shards an audit holds in memory.
 const SHARDS_AT_ONCE: usize = 4;
+
+/// How often it begins again because a cooperative has moved meanwhile, whose accounts would count twice or not at all.
+const REREADS: usize = 2;
 
 /// A shard's whole state, as [`Client::snapshot`] downloads it.
 pub async fn state(client: &Client, shard: ShardId) -> Result<Ledger, Error> {
@@ -29,12 +32,15 @@ pub async fn audit(
     client: &Client,
     mut progress: impl FnMut(&Position),
 ) -> Result<Result<Totals, AuditError>, Error> {
-    let mut positions = Vec::new();
+    let (mut positions, mut rereads) = (Vec::<Position>::new(), 0..REREADS);
     // A shard that is added meanwhile may hold money that the others have paid it.
     loop {
         let network = client.network();
         if positions.len() == network.shards().len() {
-            return Ok(reconcile(network, &positions));
+            if straddled(network, &positions).is_none() || rereads.next().is_none() {
+                return Ok(reconcile(network, &positions));
+            }
+            positions.clear();
         }
         let shards = network.shards().skip(positions.len());
         match read_positions(client, shards, &mut progress).await? {

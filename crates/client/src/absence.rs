@@ -2,8 +2,12 @@
 
 use std::{collections::BTreeMap, time::Duration};
 
-use futures::{StreamExt, future::ready, stream::FuturesUnordered};
-use tallyport_protocol::{Absence, Certificate, QUORUM, ReplicaId, RequestKey};
+use futures::{
+    StreamExt,
+    future::{ready, try_join_all},
+    stream::FuturesUnordered,
+};
+use tallyport_protocol::{Absence, Certificate, Digest, QUORUM, ReplicaId, RequestKey, ShardId};
 
 use crate::{Client, Error};
 
@@ -11,15 +15,44 @@ use crate::{Client, Error};
 const ROUND: Duration = Duration::from_secs(2);
 
 impl Client {
-    /// Has a quorum of its home sign that an id was never decided, and never will be. For any other id
+    /// Has a quorum of each of its cooperative's homes sign that an id was never decided, and never will be. For any other id
     /// this is [`Error::Unavailable`] at the deadline.
     pub async fn absence(&self, key: RequestKey) -> Result<Absence, Error> {
         self.check_opened(key)?;
-        let (home, clock) = (self.readable(key.submitter)?, &self.shared.clock);
-        let digest = Absence::digest(&self.network, key);
+        let (home, placed) = (self.readable(key.submitter)?, self.network());
+        let homes = Vec::from_iter([home].into_iter().chain(placed.former_homes(key.submitter)));
+        let digest = Absence::digest(placed, key);
+        let quorums =
+            try_join_all(homes.iter().map(|&it| self.quorum_on_absence(it, key, digest))).await?;
+
+        let network = self.network();
+        let moved_in = network.stays(key.submitter).iter().skip(1).map(|stay| stay.epoch);
+        let epoch =
+            homes.iter().map(|&it| network.term_epoch(it)).chain(moved_in).fold(0, u32::max);
+        // A seat may have changed between two answers, or the cooperative moved.
+        let are_seated = |(&shard, quorum): (&ShardId, &Certificate)| {
+            quorum.signed().all(|(index, its)| {
+                network.replica(shard.replica(index)).is_some_and(|it| it.key.signed(&digest, its))
+            })
+        };
+        let holds = epoch == 0
+            || (digest == Absence::digest(network, key)
+                && homes.iter().zip(&quorums).all(are_seated));
+        let mut former = quorums;
+        let certificate = former.remove(0);
+        holds.then_some(Absence { key, certificate, epoch, former }).ok_or(Error::Unavailable(home))
+    }
+
+    async fn quorum_on_absence(
+        &self,
+        shard: ShardId,
+        key: RequestKey,
+        digest: Digest,
+    ) -> Result<Certificate, Error> {
+        let clock = &self.shared.clock;
         let deadline = clock.elapsed().saturating_add(self.deadline);
         let ask = |replica: ReplicaId| async move {
-            let signer = || self.network.replica(replica).expect("it is of home").key;
+            let signer = || self.network.replica(replica).expect("it is of a home").key;
             while clock.elapsed() < deadline {
                 let asked = clock.elapsed();
                 match self.start(|core, now| core.attest_absence(now, replica, key, ROUND)).await {
@@ -29,18 +62,10 @@ impl Client {
             }
             None
         };
-        let answers = FuturesUnordered::from_iter(home.replicas().map(ask));
+        let answers = FuturesUnordered::from_iter(shard.replicas().map(ask));
         let signed: BTreeMap<_, _> = answers.filter_map(ready).take(QUORUM).collect().await;
         let signers = signed.keys().map(|index| 1 << index).sum();
         let signatures = Vec::from_iter(signed.into_values()).try_into();
-        let signatures = signatures.map_err(|_| Error::Unavailable(home))?;
-        let (certificate, epoch) =
-            (Certificate { signers, signatures }, self.network.term_epoch(home));
-        // A seat may have changed between two answers.
-        let is_seated = |(index, its)| {
-            self.network.replica(home.replica(index)).is_some_and(|it| it.key.signed(&digest, its))
-        };
-        let are_seated = epoch == 0 || certificate.signed().all(is_seated);
-        are_seated.then_some(Absence { key, certificate, epoch }).ok_or(Error::Unavailable(home))
+        Ok(Certificate { signers, signatures: signatures.map_err(|_| Error::Unavailable(shard))? })
     }
 }

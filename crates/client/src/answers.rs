@@ -3,8 +3,9 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use tallyport_protocol::{
-    Account, Backdated, BalanceProof, Decision, DecisionProof, Entry, Era, ExtractProof, Finality,
-    Header, Holds, Network, Outcome, Receipt, Request, Resident, ShardId, ShardProof, Switch,
+    Account, Backdated, BalanceProof, Decision, DecisionProof, Departure, Entry, Era, ExtractProof,
+    Finality, Header, Holds, Network, Outcome, Receipt, Request, Resident, ShardId, ShardProof,
+    Switch,
 };
 
 /// A verified [`ShardProof`] that shares its headers with the block's other decisions.
@@ -130,4 +131,7 @@ pub struct Statement {
     pub backdated: Option<Backdated>,
     /// Its switch to format 3, if that block is of format 3. This is all zeros if it has known no earlier format.
     pub switch: Option<Switch>,
+    /// How its stays on earlier shards ended. The heights here and in the entries are the
+    /// [cooperative's](tallyport_protocol::Directory::height_for).
+    pub departures: Vec<Departure>,
 }

@@ -17,12 +17,15 @@
 //! A feed that is up to date also has a *standing question* with the client's relay, if there is one.
 //! The relay then sends each block's entries unasked, along with that block's decisions. Another
 //! replica that brings news is asked again only if the relay has not brought the same within [`HEAD_START`].
+//!
+//! Entries stay on the shard that made them. The present home's count says which a former home has, and the feed asks that one for them.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tallyport_protocol::{
-    CooperativeId, CreditProof, FAULTS, QUORUM, REPLICAS, ReplicaId, Series, ShardId, Unprovable,
+    CooperativeId, CreditProof, Departure, FAULTS, QUORUM, REPLICAS, ReplicaId, Series, ShardId,
+    Unprovable,
     wire::{ENTRIES_WAIT, EntriesRequest},
 };
 
@@ -56,7 +59,10 @@ const PATIENCE: Duration = ENTRIES_WAIT.saturating_add(LONGEST_TURN.saturating_m
 pub struct Feed {
     client: Client,
     series: Series,
+    /// The shard that it is asking.
     shard: ShardId,
+    /// The latest count that has sent it to a former home.
+    count: Option<Statement>,
     cursor: u64,
     /// The last entry that is wanted.
     until: u64,
@@ -64,7 +70,7 @@ pub struct Feed {
     latest: u64,
     height: u64,
     has_answered: bool,
-    /// How often the shard had resumed by the first answer.
+    /// How often its cooperative's shard had resumed by the first answer.
     resumes: usize,
     /// The replica that brought the last statement, until it has been asked again.
     favourite: Option<ReplicaId>,
@@ -108,10 +114,11 @@ impl Client {
             client: self.clone(),
             series,
             shard,
+            count: None,
             cursor: after,
             until: u64::MAX,
             latest: 0,
-            height: self.height(shard),
+            height: self.height_of(series.cooperative()),
             has_answered: false,
             resumes: 0,
             favourite: None,
@@ -171,6 +178,7 @@ impl Feed {
         let shared = self.client.shared.clone();
         loop {
             let now = shared.clock.elapsed();
+            self.follow_entries();
             if let Some(favourite) = self.favourite.take_if(|_| self.rematch <= now) {
                 self.ask(favourite, None);
             }
@@ -186,14 +194,21 @@ impl Feed {
                 Some(answer) = self.questions.next() => answer,
                 () = shared.clock.sleep_until(wake) => continue,
             };
-            let resumes = self.client.network.resumes(self.shard).count();
+            let id = self.series.cooperative();
+            let resumes = self.client.network.resumes_of(id).count();
             if !self.has_answered {
-                (self.resumes, self.height) =
-                    (resumes, self.height.min(self.client.height(self.shard)));
+                (self.resumes, self.height) = (resumes, self.height.min(self.client.height_of(id)));
             } else if self.resumes != resumes {
                 return Err(Error::Resumed);
             }
             let stands = standing.is_some_and(|number| self.await_sequel(number, &mut reading));
+            if let Some(count) = &self.count
+                && let Some(Reading::Former(entries, extracts)) =
+                    reading.take_if(|it| matches!(it, Reading::Former(..)))
+            {
+                reading =
+                    Some(Reading::Proved(Statement { entries, extracts, ..count.clone() }, None));
+            }
             match reading {
                 Some(Reading::Proved(statement, _)) => {
                     let now = shared.clock.elapsed();
@@ -209,11 +224,13 @@ impl Feed {
                     }
                     self.turn = self.turn.min(turn);
                 }
-                Some(Reading::Gone(kept_after)) if after == self.cursor => {
+                Some(Reading::Gone(kept_after))
+                    if (after, replica.shard) == (self.cursor, self.shard) =>
+                {
                     self.note_gone(replica, kept_after)?;
                 }
                 Some(Reading::Vouched) if after == self.cursor => self.ask_vouchers(replica),
-                Some(Reading::Gone(_) | Reading::Vouched) | None => {}
+                Some(_) | None => {}
             }
         }
     }
@@ -222,7 +239,8 @@ impl Feed {
     /// block of any age. The first turn goes to `replicas`, if there are any.
     pub(crate) fn look_back(&mut self, until: u64, replicas: Vec<ReplicaId>) {
         (self.until, self.height) = (until, 0);
-        for replica in replicas {
+        let shard = self.shard;
+        for replica in replicas.into_iter().filter(|it| it.shard == shard) {
             self.next_turn = self.client.shared.clock.elapsed() + FIRST_TURN;
             self.spare_turns = REPLICAS - 1;
             self.ask(replica, None);
@@ -234,10 +252,30 @@ impl Feed {
         self.favourite
     }
 
+    /// The former stay that has the next entry, by a count.
+    fn stay_in(&self, count: &Statement) -> Option<usize> {
+        Some(Departure::find(&count.departures, self.series, self.cursor)?.0)
+    }
+
+    /// Turns to the shard that has the next entry, or will have it.
+    fn follow_entries(&mut self) {
+        let stay = self.count.as_ref().and_then(|count| self.stay_in(count));
+        let stays = self.client.network.stays(self.series.cooperative());
+        let shard = stays[stay.unwrap_or(stays.len() - 1)].shard;
+        if std::mem::replace(&mut self.shard, shard) != shard {
+            (self.standing, self.polled, self.next_turn) = (None, None, Moment::ZERO);
+            self.round.clear();
+            self.gone.clear();
+            self.questions.clear();
+        }
+        self.favourite.take_if(|it| it.shard != shard);
+    }
+
     /// Asks the next replica, if its time has come or nobody else is being asked.
     fn take_turn(&mut self, now: Moment) {
         if self.next_turn <= now {
-            let is_live = self.has_answered && self.until == u64::MAX;
+            let is_former = self.count.as_ref().is_some_and(|it| self.stay_in(it).is_some());
+            let is_live = self.has_answered && self.until == u64::MAX && !is_former;
             let turn = if is_live { self.turn } else { FIRST_TURN };
             (self.next_turn, self.fruitless) = (now + turn, self.fruitless + turn);
             self.spare_turns = REPLICAS - 1;
@@ -335,6 +373,10 @@ impl Feed {
         self.height = self.height.max(statement.height);
         match statement.entries.last() {
             Some(last) => self.cursor = last.number,
+            None if self.stay_in(&statement).is_some() => {
+                self.count = Some(Statement { extracts: Vec::new(), ..statement });
+                return None;
+            }
             None if self.has_answered => return None,
             None => {}
         }

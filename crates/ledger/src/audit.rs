@@ -15,7 +15,9 @@
 use std::collections::BTreeMap;
 
 use serde::Serialize;
-use tallyport_protocol::{AccountId, Amount, Network, RequestKey, ShardId, Side, term};
+use tallyport_protocol::{
+    AccountId, Amount, CooperativeId, Network, RequestKey, ShardId, Side, term,
+};
 
 use crate::{
     Ledger,
@@ -69,6 +71,9 @@ pub struct Position {
     pub undecided: u64,
     /// How many credits within the window have a return.
     pub returned_credits: u64,
+    /// Those whose accounts it has.
+    #[serde(skip)]
+    pub cooperatives: Vec<CooperativeId>,
     #[serde(skip)]
     view: u64,
     /// By the other shard.
@@ -167,6 +172,7 @@ impl Ledger {
         let sent = self.network.shards().zip(self.books.streams.iter().map(Stream::in_flight));
         Ok(Position {
             in_flight_to: sent.filter(|&(_, amount)| amount != 0).collect(),
+            cooperatives: self.cooperatives().collect(),
             view: self.header.view,
             streams: self.books.streams.iter().map(Stream::end).collect(),
             shard: self.header.shard,
@@ -181,6 +187,19 @@ impl Ledger {
             undecided: (self.books.undecided.len() + self.books.yeses().count()) as u64,
         })
     }
+}
+
+/// A cooperative that has moved between the blocks of these positions. They have its accounts twice, or lack them though they
+/// are of all its homes. The equation holds all the same, since its money counts as in flight.
+pub fn straddled(network: &Network, positions: &[Position]) -> Option<CooperativeId> {
+    let all = (0..network.manifest().cooperatives.len() as u32).map(CooperativeId);
+    all.filter(|&id| network.stays(id).len() > 1).find(|id| {
+        let is_read = |shard| positions.iter().any(|it| it.shard == shard);
+        match positions.iter().filter(|it| it.cooperatives.contains(id)).count() {
+            0 => network.stays(*id).iter().all(|it| is_read(it.shard)),
+            count => count > 1,
+        }
+    })
 }
 
 /// Checks that the shards' positions, given in any order, add up to genesis plus what they have issued.

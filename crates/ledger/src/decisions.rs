@@ -105,6 +105,7 @@ impl Books {
         let filed = Filed {
             height: parent.height + 1,
             time_ms,
+            epoch: network.epoch(),
             root: tree.root(),
             decisions: &list,
             requests: &requests,

@@ -7,12 +7,12 @@
 //! child's to the new. So a replay, a snapshot and a rebuild need nothing of their own to cross the boundary.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{Digest, Domain, Header, RequestId, Switch, format};
+use tallyport_protocol::{Departure, Digest, Domain, Header, RequestId, Switch, format};
 
 use crate::{
     books::Books,
     commit::KeyTable,
-    moving::{Departures, OwnClock, Pauses, Role},
+    moving::{OwnClock, Pauses, Role},
     stream::Stream,
     timers::SteadyClock,
 };
@@ -43,7 +43,8 @@ pub(crate) struct CooperativeAdditions {
     /// Whether the shard serves this slot.
     pub role: Role,
     pub clock: OwnClock,
-    pub departures: Departures,
+    /// Its leaf has them. A slot that it has left keeps those up to its own.
+    pub departures: Vec<Departure>,
 }
 
 impl CooperativeAdditions {
@@ -55,7 +56,7 @@ impl CooperativeAdditions {
 
     /// What each block hashes of it. Anything large is here by its digest.
     fn summary(&self) -> impl BorshSerialize {
-        (self.earlier_entries, self.switched_ms, &self.role, self.clock, &self.departures)
+        (self.earlier_entries, self.switched_ms, &self.role, self.clock)
     }
 }
 

@@ -90,8 +90,8 @@ enum Origin {
 }
 
 impl Origin {
-    fn of(network: &Network, shard: ShardId, submitter: CooperativeId, is_late: bool) -> Self {
-        match network.shard_of(submitter) {
+    fn of(home: Option<ShardId>, shard: ShardId, submitter: CooperativeId, is_late: bool) -> Self {
+        match home {
             Some(home) if home != shard => Self::Elsewhere(home),
             _ if is_late => Self::Late(submitter),
             _ => Self::Resident(submitter),
@@ -142,6 +142,8 @@ pub struct Filed<'a> {
     pub height: u64,
     /// Its time.
     pub time_ms: u64,
+    /// Its epoch, which says where each submitter lived.
+    pub epoch: u32,
     /// The root over its decisions.
     pub root: Digest,
     /// [`BlockDecisions::decisions`].
@@ -168,7 +170,8 @@ impl<'a> Filed<'a> {
             Roots::Format1(_) => None,
             Roots::Format2(roots) => Some(roots.entries),
         };
-        Self { height, time_ms, root, decisions, requests, frames, extracts, memos, entries }
+        let epoch = finality.header().epoch();
+        Self { height, time_ms, epoch, root, decisions, requests, frames, extracts, memos, entries }
     }
 
     /// About what the block adds to a segment. It decides the cuts, so it must not follow the encoding.
@@ -199,7 +202,8 @@ impl Summary {
 
     /// Adds the segment's next block, which has at least one decision.
     pub fn add(&mut self, network: &Network, shard: ShardId, block: Filed<'_>) {
-        let Filed { height, time_ms, root, decisions, extracts, entries, .. } = block;
+        let Filed { height, time_ms, epoch, root, decisions, extracts, entries, .. } = block;
+        let then = network.at(epoch).unwrap_or(network);
         if let Some(entries) = entries {
             self.detail.extend(height, time_ms, root, entries);
         }
@@ -207,7 +211,7 @@ impl Summary {
         self.dates = self.dates.with(time_ms);
         for &Decision { key, .. } in decisions {
             let is_late = key.id.time_ms() + MAX_LIFETIME_MS < time_ms;
-            let origin = Origin::of(network, shard, key.submitter, is_late);
+            let origin = Origin::of(then.shard_of(key.submitter), shard, key.submitter, is_late);
             let span = slot(&mut self.ids, origin, Span::EMPTY);
             *span = span.with(key.id.time_ms());
         }
@@ -216,13 +220,18 @@ impl Summary {
         }
     }
 
-    /// Whether these segments of `shard` could have a decision on this id.
+    /// Whether these segments of `shard` could have a decision on this id, wherever its submitter lived then.
     pub fn may_hold(&self, network: &Network, shard: ShardId, key: RequestKey) -> bool {
-        let span = |is_late| find(&self.ids, Origin::of(network, shard, key.submitter, is_late));
-        [false, true].into_iter().filter_map(span).any(|span| span.contains(key.id.time_ms()))
+        let stays = network.stays(key.submitter);
+        let mut homes =
+            stays.iter().map(|it| Some(it.shard)).chain(stays.is_empty().then_some(None));
+        homes.any(|home| {
+            let span = |is_late| find(&self.ids, Origin::of(home, shard, key.submitter, is_late));
+            [false, true].into_iter().filter_map(span).any(|span| span.contains(key.id.time_ms()))
+        })
     }
 
-    /// The numbers of a series' entries in these segments.
+    /// The numbers of a series' entries in these segments. If its cooperative has left and come back, some between are elsewhere.
     pub fn entries(&self, series: impl Into<Series>) -> Range<u64> {
         find(&self.entries, series.into()).cloned().unwrap_or_default()
     }

@@ -157,7 +157,7 @@ pub use request::{
     SignedRequest, Transfer,
 };
 pub use request_versions::Lasting;
-pub use resident::{CountProof, Resident, Switch};
+pub use resident::{CountProof, Departure, Resident, Switch};
 pub use resume::Resume;
 pub use returns::{RETURN_WINDOW_DAYS, ReturnEvidence};
 pub use roster::Roster;

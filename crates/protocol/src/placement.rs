@@ -3,7 +3,7 @@
 //! A shard keeps a cooperative's state in a **slot**. An admission or a copy gives the shard its next slot, and no
 //! slot is ever used for anything else. So a cooperative that comes back finds nothing of its earlier stay.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use crate::{
     Amendment, Bylaws, Change, CooperativeId, Directory, Header, Manifest, Network, REPLICAS,
@@ -163,6 +163,12 @@ impl Directory {
     pub fn resumes_of(&self, id: CooperativeId) -> impl DoubleEndedIterator<Item = &(u32, Resume)> {
         let resumes = self.bylaws().resumes.iter();
         resumes.filter(move |(epoch, it)| self.home_in(id, *epoch) == Some(it.shard))
+    }
+
+    /// The shards on which a cooperative has lived and does not live now, ascending.
+    pub fn former_homes(&self, id: CooperativeId) -> Vec<ShardId> {
+        let homes = BTreeSet::from_iter(self.stays(id).iter().map(|stay| stay.shard));
+        homes.into_iter().filter(|&it| Some(it) != self.shard_of(id)).collect()
     }
 
     /// Where a cooperative is being copied to, if anywhere.

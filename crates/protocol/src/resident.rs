@@ -16,7 +16,7 @@ const RESIDENT: Domain = Domain::new("tallyport resident");
 const SHADOW: Domain = Domain::new("tallyport shadow");
 
 /// What a shard certifies of one cooperative.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Resident {
     /// Which one.
     pub cooperative: CooperativeId,
@@ -46,6 +46,25 @@ pub struct Resident {
     pub once: Option<[OnceSummary; 2]>,
     /// Where it stood when its shard switched to format 3, if it was there by then.
     pub switch: Option<Switch>,
+    /// How each of its earlier [stays](crate::Directory::stays) ended, oldest first.
+    pub departures: Vec<Departure>,
+}
+
+/// How far a cooperative's two series had got when it left a shard. That shard keeps those entries.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct Departure {
+    /// The number of its last entry there, or 0.
+    pub entries: u64,
+    /// That of its last notice.
+    pub notices: u64,
+}
+
+impl Departure {
+    /// The stay that has the entry of a series after this number, by its place, with that stay's last number. `None` if it is none of these.
+    pub fn find(all: &[Self], series: Series, after: u64) -> Option<(usize, u64)> {
+        let ends = all.iter().map(|it| if series.has_notices() { it.notices } else { it.entries });
+        ends.enumerate().find(|&(_, last)| after < last)
+    }
 }
 
 /// The end of a cooperative's time in the formats before 3.
@@ -57,19 +76,21 @@ pub struct Switch {
     pub earlier_entries: u64,
 }
 
-/// One byte says which of the last three fields follow. So a leaf without the last two has the bytes of format 2.
+/// One byte says which of the last four fields follow. So a leaf without the last three has the bytes of format 2.
 impl BorshSerialize for Resident {
     fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
         let Self { cooperative, index, accounts, account_count, total, issued, .. } = self;
         let Self { entries, notices, reservations, era, holds, backdated, once, switch, .. } = self;
         let flags = u8::from(backdated.is_some())
             | u8::from(once.is_some()) << 1
-            | u8::from(switch.is_some()) << 2;
+            | u8::from(switch.is_some()) << 2
+            | u8::from(!self.departures.is_empty()) << 3;
         (cooperative, index, accounts, account_count, total, issued).serialize(out)?;
         (entries, notices, reservations, era, holds, flags).serialize(out)?;
         backdated.iter().try_for_each(|it| it.serialize(out))?;
         once.iter().try_for_each(|it| it.serialize(out))?;
-        switch.iter().try_for_each(|it| it.serialize(out))
+        switch.iter().try_for_each(|it| it.serialize(out))?;
+        if self.departures.is_empty() { Ok(()) } else { self.departures.serialize(out) }
     }
 }
 
@@ -80,7 +101,7 @@ impl BorshDeserializeBounded for Resident {
     ) -> io::Result<Self> {
         let (cooperative, index, accounts, account_count, total, issued) =
             BorshDeserializeBounded::deserialize_bounded_alloc(reader, budget)?;
-        let (entries, notices, reservations, era, holds, flags @ 0..8_u8) =
+        let (entries, notices, reservations, era, holds, flags @ 0..16_u8) =
             BorshDeserializeBounded::deserialize_bounded_alloc(reader, budget)?
         else {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a leaf has unknown parts"));
@@ -91,6 +112,12 @@ impl BorshDeserializeBounded for Resident {
         let once = (flags & 2 != 0).then(|| <[_; 2]>::deserialize_bounded_alloc(reader, budget));
         let once = once.transpose()?;
         let switch = (flags & 4 != 0).then(|| Switch::deserialize_bounded_alloc(reader, budget));
+        let switch = switch.transpose()?;
+        let departures =
+            (flags & 8 != 0).then(|| Vec::deserialize_bounded_alloc(reader, budget)).transpose()?;
+        if departures.as_ref().is_some_and(Vec::is_empty) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a leaf lists no departure"));
+        }
         Ok(Self {
             cooperative,
             index,
@@ -105,7 +132,8 @@ impl BorshDeserializeBounded for Resident {
             holds,
             backdated,
             once,
-            switch: switch.transpose()?,
+            switch,
+            departures: departures.unwrap_or_default(),
         })
     }
 }
@@ -146,10 +174,13 @@ impl Resident {
         place: &Place,
         header: &Header,
     ) -> Result<(), ProofError> {
-        if network.at(header.epoch())?.shard_of(cooperative) != Some(header.shard) {
+        let then = network.at(header.epoch())?;
+        if then.shard_of(cooperative) != Some(header.shard) {
             return Err(ProofError::Shard);
         }
-        if self.cooperative != cooperative {
+        if self.cooperative != cooperative
+            || self.departures.len() + 1 != then.stays(cooperative).len()
+        {
             return Err(ProofError::Path);
         }
         place.check(RESIDENT.hash(self), header.residents)

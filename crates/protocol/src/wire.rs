@@ -207,6 +207,11 @@ pub enum ToClient {
     /// The answer to a [question about older clients](ToReplica::OlderClients): the cooperatives whose keys those
     /// have, and whether one has the auditor's. It is only the replica's word.
     OlderClients(Vec<CooperativeId>, bool),
+    /// Like [`Self::Never`], for cooperatives that have moved: as of this epoch, this shard's history lacks these ids and it will
+    /// never decide them. Another of their homes may have.
+    NotHere(u32, Vec<RequestKey>),
+    /// The answer of a cooperative's former home to a question about entries. It has no count to give.
+    FormerEntries(Serial, Vec<ExtractProof>),
 }
 
 impl ToClient {
@@ -245,7 +250,7 @@ pub struct Excerpt {
     /// How many it has had, as of the replica's latest final block.
     pub latest: CountProof,
     /// The extract that has the first entry wanted, if there is such an entry, and some of those
-    /// that follow it.
+    /// that follow it. There is none if [another shard](crate::Departure) has that entry.
     pub extracts: Vec<ExtractProof>,
 }
 

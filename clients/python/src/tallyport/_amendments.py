@@ -8,6 +8,7 @@ from pydantic import Field
 
 from ._directory import Council, Directory, Limits, Member
 from ._format import QUORUM
+from ._moves import CopyCooperative, MoveCooperative, check_moves
 from ._primitives import MESSAGE_PREFIX, keyed_hash, signature_is_valid
 from ._replicas import (
     AddShard,
@@ -161,6 +162,8 @@ _Change = Annotated[
     | Timing
     | Move
     | AddShard
+    | CopyCooperative
+    | MoveCooperative
     | Halt
     | Resume
     | Nominate
@@ -188,6 +191,8 @@ _TAGS = {
     "format": 16,
     "key_limit": 17,
     "add_shard": 18,
+    "copy": 19,
+    "move": 20,
 }
 
 
@@ -261,6 +266,7 @@ def _changed(last: Directory, motion: _Motion) -> Directory:
             directory = change.apply(directory)
         check_seating(last, [it for it in motion.changes if isinstance(it, Seat)])
         check_additions(last, motion.changes)
+        check_moves(last, motion.changes)
         check_resumes(last, [it for it in motion.changes if isinstance(it, Resume)])
         directory.check(vetted=frozenset(last.all_keys()))
     except InvalidManifest:

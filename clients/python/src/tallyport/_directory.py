@@ -65,6 +65,10 @@ class Member:
     """The highest of each limit that it has had, if any were stated."""
     key_limits: Mapping[str, int] = field(default_factory=dict)
     """Its stated limits of once-keys, by table."""
+    destination: int | None = None
+    """The shard to which it is being copied."""
+    earlier_shards: tuple[int, ...] = ()
+    """Those of its earlier stays, oldest first."""
 
     def with_limits(self, limits: Limits) -> "Member":
         stated = limits.accounts, limits.records, limits.issued
@@ -144,6 +148,8 @@ class Directory:
                 raise InvalidManifest(f"cooperative {number} is on a shard that does not exist")
             accounts, records, issued = member.highest or (0, 0, 0)
             rooms[member.shard] += accounts + records
+            if member.destination is not None:
+                rooms[member.destination] += accounts + records
             money += issued
         if max(rooms) > _SHARD_ROOM:
             raise InvalidManifest("a shard's limits add up to more than it can hold")

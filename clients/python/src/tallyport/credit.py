@@ -57,7 +57,8 @@ def verify_credit(file: bytes, network: Network) -> Credit:
     check_signatures(proof, network)
     return Credit(
         account=str(line.account),
-        cursor=network.resumes_by(shard, block.epoch) * _cursors.STEP + line.number,
+        cursor=network.resumes_by(line.account.cooperative, block.epoch) * _cursors.STEP
+        + line.number,
         amount=line.amount,
         payer=None if line.other is None else str(line.other),
         submitter=line.submitter,

@@ -6,6 +6,7 @@ run with the rest is no concern of a verifier's.
 
 import tomllib
 from dataclasses import dataclass, field, replace
+from itertools import islice
 from os import PathLike
 from pathlib import Path
 from typing import Annotated, Literal, Self
@@ -119,13 +120,24 @@ class Network:
         """Whether a later amendment has resumed the shard from an earlier view."""
         return any(later.resumed.get(shard, view) < view for later in self._epochs[epoch + 1 :])
 
-    def resumes_by(self, shard: int, epoch: int) -> int:
-        """How many amendments up to this epoch have resumed the shard."""
-        return sum(shard in it.resumed for it in self._epochs[: epoch + 1])
+    def resumes_by(self, cooperative: int, epoch: int) -> int:
+        """How many amendments up to this epoch have resumed the cooperative's shard of the time."""
+        first = self.stays_of(cooperative)[0]
+        homes = ((it, self.stays_of(cooperative, at)) for at, it in enumerate(self._epochs))
+        return sum((first, *stays)[-1] in it.resumed for it, stays in islice(homes, epoch + 1))
 
     def format_in(self, epoch: int) -> int:
         """The format of an epoch's blocks."""
         return self._epochs[epoch].format
+
+    def stays_of(self, cooperative: int, epoch: int = -1) -> tuple[int, ...]:
+        """The shard of each of a cooperative's stays up to an epoch, oldest first."""
+        members = self._epochs[epoch].members[cooperative : cooperative + 1]
+        return tuple(shard for it in members for shard in (*it.earlier_shards, it.shard))
+
+    def has_shard(self, shard: int, epoch: int) -> bool:
+        """Whether a shard exists in an epoch."""
+        return shard < self._epochs[epoch].shards
 
     def shard_of(self, cooperative: int, epoch: int = -1) -> int | None:
         """Where a cooperative's accounts are in an epoch, or in the last, if it is listed."""

@@ -273,7 +273,7 @@ impl Segment {
         let (mut shares, mut last) = (Vec::from_iter(blocks.iter().map(|_| Vec::new())), None);
         for (part, place) in self.head.places() {
             let Part::Series(series) = part else { continue };
-            let is_resident = network.shard_of(series.cooperative()) == Some(self.head.shard);
+            let is_resident = network.has_lived_on(self.head.shard, series.cooperative());
             if !is_resident || last.replace(series) >= Some(series) {
                 return Err(Flaw::Malformed);
             }

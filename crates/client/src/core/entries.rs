@@ -1,10 +1,10 @@
 //! Checking what one replica says of a cooperative's entries.
 
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
 
 use tallyport_protocol::{
-    Header, ReplicaId,
-    wire::{ENTRIES_WAIT, EntriesRequest, Excerpt, Serial},
+    Departure, Entry, ExtractProof, ReplicaId, Series,
+    wire::{ENTRIES_WAIT, EntriesRequest, Excerpt, MAX_EXTRACTS, Serial},
 };
 use tokio::sync::oneshot;
 
@@ -67,6 +67,31 @@ impl Core {
         Ok(())
     }
 
+    pub(super) fn on_former_entries(
+        &mut self,
+        now: Moment,
+        from: ReplicaId,
+        serial: Serial,
+        mut extracts: Vec<ExtractProof>,
+    ) -> Result<(), Lie> {
+        if let Some(Question::Entries { .. }) = self.questions.awaiting(serial, from)
+            && let Some(Question::Entries { request, reply, .. }) = self.questions.close(serial)
+            && !reply.is_closed()
+        {
+            if !(1..=MAX_EXTRACTS).contains(&extracts.len()) {
+                return Err(Lie::Gap);
+            }
+            let wanted = (request.series, request.after..u64::MAX);
+            let entries = self.believed_entries(now, from, wanted, &mut extracts)?;
+            let _ = reply.send(if entries.is_empty() {
+                Reading::Vouched
+            } else {
+                Reading::Former(entries, extracts)
+            });
+        }
+        Ok(())
+    }
+
     pub(super) fn on_entries_gone(&mut self, from: ReplicaId, serial: Serial, kept_after: u64) {
         if let Some(Question::Entries { .. }) = self.questions.awaiting(serial, from)
             && let Some(Question::Entries { reply, .. }) = self.questions.close(serial)
@@ -88,29 +113,17 @@ impl Core {
         if latest.certified.is_in_doubt(&self.network) {
             return Ok(None);
         }
-        let (mut entries, mut cursor, mut believed) = (Vec::new(), after, 0);
-        for (place, proof) in extracts.iter_mut().enumerate() {
-            proof.check()?;
-            let is_believed = self.accept_past(now, Some(from), from.shard, &mut proof.finality)?;
-            let (whose, first) = (proof.extract.series, proof.extract.first);
-            let last = first - 1 + proof.extract.lines.len() as u64;
-            if whose != series
-                || !(first - 1..last).contains(&cursor)
-                || last > latest.resident.count(series)
-            {
-                return Err(Lie::Gap);
-            }
-            if is_believed && believed == place {
-                believed += 1;
-                entries.extend(proof.entries().filter(|entry| entry.number > cursor));
-            }
-            cursor = last;
-        }
-        extracts.truncate(believed);
-        if cursor == after && latest.resident.count(series) > after {
+        let (id, count) = (series.cooperative(), latest.resident.count(series));
+        let is_elsewhere = Departure::find(&latest.resident.departures, series, after)
+            .is_some_and(|(stay, _)| self.network.stays(id)[stay].shard != from.shard);
+        if extracts.is_empty() && count > after && !is_elsewhere {
             return Err(Lie::Gap);
         }
-        let Header { height, time_ms, .. } = latest.certified.header;
+        let entries = self.believed_entries(now, from, (series, after..count), &mut extracts)?;
+        let (height, time_ms) = (
+            self.network.height_for(id, &latest.certified.header),
+            latest.certified.header.time_ms,
+        );
         let booked_ms = latest.certified.header.booked_ms();
         let (era, holds, backdated) =
             (latest.resident.era, latest.resident.holds, latest.resident.backdated);
@@ -127,6 +140,36 @@ impl Core {
             holds,
             backdated,
             switch,
+            departures: latest.resident.departures,
         }))
+    }
+
+    /// The entries of extracts that must follow one cursor without a gap, and end by another. It keeps only the extracts that it believes.
+    fn believed_entries(
+        &mut self,
+        now: Moment,
+        from: ReplicaId,
+        (series, Range { start: mut cursor, end }): (Series, Range<u64>),
+        extracts: &mut Vec<ExtractProof>,
+    ) -> Result<Vec<Entry>, Lie> {
+        let (mut entries, mut believed) = (Vec::new(), 0);
+        for (place, proof) in extracts.iter_mut().enumerate() {
+            proof.check()?;
+            let is_believed = self.accept_past(now, Some(from), from.shard, &mut proof.finality)?;
+            let (whose, first) = (proof.extract.series, proof.extract.first);
+            let last = first - 1 + proof.extract.lines.len() as u64;
+            if whose != series || !(first - 1..last).contains(&cursor) || last > end {
+                return Err(Lie::Gap);
+            }
+            if is_believed && believed == place {
+                believed += 1;
+                let height = self.network.height_for(series.cooperative(), proof.finality.header());
+                let new = proof.entries().filter(|entry| entry.number > cursor);
+                entries.extend(new.map(|entry| Entry { height, ..entry }));
+            }
+            cursor = last;
+        }
+        extracts.truncate(believed);
+        Ok(entries)
     }
 }

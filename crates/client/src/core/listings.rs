@@ -39,7 +39,9 @@ impl Core {
         wanted: BTreeMap<RequestKey, Digest>,
     ) -> Answer<Vec<Request>> {
         let (reply, answer) = oneshot::channel();
-        let question = Question::Requests { shard, wanted, found: Vec::new(), reply };
+        let former_homes =
+            wanted.keys().take(1).flat_map(|it| self.network.former_homes(it.submitter)).collect();
+        let question = Question::Requests { shard, former_homes, wanted, found: Vec::new(), reply };
         self.ask(now, question, now.saturating_add(self.deadline));
         answer
     }

@@ -15,10 +15,13 @@
 //!
 //! Replicas relay only from memory, and a commit leaves that when its segment ends, however young it is.
 //! So a lookup or a repeat of an old commit is a read of history, and does not wait for a spare link.
+//!
+//! A decision stays on the shard that made it. So if the present home of a cooperative that has moved lacks one, the wait
+//! asks each former home too. The id was never decided only if a quorum of every one of them says so.
 
 use std::{collections::BTreeMap, mem, time::Duration};
 
-use tallyport_protocol::{FAULTS, Few, QUORUM, ReplicaId, RequestKey, ShardId, Timing};
+use tallyport_protocol::{FAULTS, Few, Network, QUORUM, ReplicaId, RequestKey, ShardId, Timing};
 use tokio::sync::oneshot::Sender;
 
 use super::{
@@ -89,6 +92,8 @@ pub struct Wait {
     retries: u32,
     /// For each shard that has been asked, or has said anything but its proof.
     talks: BTreeMap<ShardId, Talk>,
+    /// The shards that its cooperative has left, once it asks them too.
+    former_homes: Vec<ShardId>,
     /// Once it awaits relayed proofs.
     relayed: Option<Relayed>,
 }
@@ -141,6 +146,7 @@ impl Wait {
             asked_at: now,
             retries: 0,
             talks: BTreeMap::new(),
+            former_homes: Vec::new(),
             relayed: None,
         });
         if wait.is_lookup() {
@@ -176,10 +182,31 @@ impl Wait {
         routes.follow(now, home);
         let place = (self.call == Call::New).then(|| (home, routes.progress(home).expect(now)));
         (self.places, self.talks) = (place.into_iter().collect(), BTreeMap::new());
+        self.former_homes.clear();
         let asked = [former].into_iter().chain(self.is_lookup().then_some(home));
         for replica in Vec::from_iter(asked.flat_map(|it| routes.followed(it)).flatten()) {
             routes.outbox.lookup(replica, self.key);
         }
+    }
+
+    /// Begins to ask the shards that its cooperative has left, unless it has home's decision.
+    pub fn ask_former_homes(&mut self, now: Moment, network: &Network, routes: &mut Routes) {
+        if self.former_homes.is_empty() && self.proofs.lacks(self.home) {
+            self.former_homes = network.former_homes(self.key.submitter);
+            for shard in self.former_homes.clone() {
+                self.ask_next(now, shard, routes);
+                self.due = self.due.min(on_tick(now + INTERVAL_STEP + routes.visits.dial_time()));
+            }
+        }
+    }
+
+    /// Whether this is a former home that may have the decision which it lacks.
+    fn awaits_former(&self, shard: ShardId) -> bool {
+        self.former_homes.contains(&shard) && self.proofs.lacks(self.home)
+    }
+
+    fn awaits(&self, shard: ShardId) -> bool {
+        self.proofs.lacks(shard) || self.awaits_former(shard)
     }
 
     pub fn is_lookup(&self) -> bool {
@@ -254,7 +281,7 @@ impl Wait {
     pub fn wake(&mut self, now: Moment, routes: &mut Routes) -> Vec<ShardId> {
         let lacks_home = self.proofs.lacks(self.home);
         let is_offered = self.talks.get(&self.home).is_some_and(|talk| talk.offers.is_some());
-        if lacks_home && !self.is_lookup() && !is_offered {
+        if lacks_home && !self.is_lookup() && !is_offered && self.former_homes.is_empty() {
             // The relay may have failed. But if home has decided a later request, this one may await another shard's vote.
             let is_overtaken =
                 self.place(self.home).is_some_and(|it| routes.progress(self.home).is_overtaken(it));
@@ -289,10 +316,14 @@ impl Wait {
 
     /// Asks further replicas of home.
     fn chase_home(&mut self, now: Moment, routes: &mut Routes) {
-        routes.follow(now, self.home);
+        if !self.proofs.is_of_former_home {
+            routes.follow(now, self.home);
+        }
+        let former = self.former_homes.iter().copied().filter(|&it| self.awaits_former(it));
+        let homes = Vec::from_iter([self.home].into_iter().chain(former));
         // One at a time, two liars would cost two of the long intervals.
         for _ in 0..if self.retries == 0 { 1 } else { FAULTS } {
-            self.ask_next(now, self.home, routes);
+            homes.iter().for_each(|&shard| self.ask_next(now, shard, routes));
         }
     }
 
@@ -372,8 +403,10 @@ impl Wait {
 
     /// A quorum of home's word that the id was never decided ends the wait. Until then it asks the next replica at once.
     pub fn never(&mut self, now: Moment, from: ReplicaId, routes: &mut Routes) {
-        if from.shard == self.home
-            && self.hear(from).is_some_and(|talk| talk.said_never.insert(from))
+        if (from.shard == self.home || self.awaits_former(from.shard))
+            && self
+                .hear(from)
+                .is_some_and(|talk| talk.said_never.insert(from) && talk.said_never.len() < QUORUM)
             && !self.is_over()
         {
             self.ask_next(now, from.shard, routes);
@@ -385,7 +418,7 @@ impl Wait {
     /// A shard cannot tell an id that it has pruned from one whose credit it has yet to take. So its word counts only
     /// once it has certified that it took all that home had sent by its commit. Returns whether that must be found out.
     pub fn too_old(&mut self, now: Moment, from: ReplicaId, routes: &mut Routes) -> bool {
-        if from.shard != self.home {
+        if from.shard != self.home && !self.awaits_former(from.shard) {
             let is_old = self.call != Call::New || self.began + DELIVERY <= now;
             let Some(commit) = self.proofs.of_home().filter(|_| is_old) else { return false };
             if !routes.deliveries.has_arrived(commit.finality.header(), from.shard) {
@@ -423,15 +456,16 @@ impl Wait {
     }
 
     fn is_never(&self) -> bool {
-        self.talks
-            .iter()
-            .any(|(&shard, talk)| talk.said_never.len() >= QUORUM && self.proofs.lacks(shard))
+        let says_never =
+            |shard| self.talks.get(shard).is_some_and(|it| it.said_never.len() >= QUORUM);
+        self.proofs.lacks(self.home)
+            && [&self.home].into_iter().chain(&self.former_homes).all(says_never)
     }
 
     fn is_pruned(&self) -> bool {
         self.talks
             .iter()
-            .any(|(&shard, talk)| talk.said_too_old.len() > FAULTS && self.proofs.lacks(shard))
+            .any(|(&shard, talk)| talk.said_too_old.len() > FAULTS && self.awaits(shard))
     }
 
     fn is_unrationed(&self, now: Moment) -> bool {
@@ -444,8 +478,7 @@ impl Wait {
 
     /// The talk with a replica that has spoken, if its shard's proof is lacking.
     fn hear(&mut self, from: ReplicaId) -> Option<&mut Talk> {
-        let talk =
-            self.proofs.lacks(from.shard).then(|| self.talks.entry(from.shard).or_default())?;
+        let talk = self.awaits(from.shard).then(|| self.talks.entry(from.shard).or_default())?;
         talk.asked.insert(from);
         Some(talk)
     }
@@ -453,7 +486,7 @@ impl Wait {
     fn ask_next(&mut self, now: Moment, shard: ShardId, routes: &mut Routes) {
         if let Some(next) = routes.rotate(now, shard, &mut self.talk(shard).asked) {
             routes.look_up(now, next, self.key);
-            if self.is_unrationed(now) {
+            if self.is_unrationed(now) || self.former_homes.contains(&shard) {
                 routes.visits.exempt(next);
             }
         }

@@ -224,6 +224,25 @@ impl Waits {
         self.update_all(key, |wait, _, _| wait.never(now, from, routes));
     }
 
+    /// The same for a cooperative that has moved, as of an epoch. It counts if the cooperative was then where it is now.
+    pub fn not_here(
+        &mut self,
+        now: Moment,
+        from: ReplicaId,
+        (key, epoch): (RequestKey, u32),
+        routes: &mut Routes,
+    ) {
+        if epoch <= self.network.epoch() && !self.network.has_moved_since(key.submitter, epoch) {
+            self.ask_former_homes(now, key, routes);
+            self.never(now, from, key, routes);
+        }
+    }
+
+    /// Has the waits on an id ask the shards that its cooperative has left too.
+    pub fn ask_former_homes(&mut self, now: Moment, key: RequestKey, routes: &mut Routes) {
+        self.update_all(key, |wait, network, _| wait.ask_former_homes(now, network, routes));
+    }
+
     /// Notes a replica's word that an id is too old. Returns whether that word cannot count until more is
     /// known of the stream from home to its shard.
     pub fn too_old(
@@ -256,6 +275,10 @@ impl Waits {
                 self.leftovers.keep(id.0, &wait.proofs);
                 self.remove(id).end();
                 continue;
+            }
+            // Home says nothing of an id that it could still decide, as it could a reservation's expiry.
+            if wait.is_lookup() {
+                wait.ask_former_homes(now, &self.network, routes);
             }
             let unlinked = wait.wake(now, routes);
             assert!(now < wait.due, "a wait that is woken moves on");

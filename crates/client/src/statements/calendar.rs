@@ -14,7 +14,7 @@
 use std::{ops::Range, time::Duration};
 
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
-use tallyport_protocol::{Entry, Era, Header, Jump, QUORUM, ReplicaId, ShardId};
+use tallyport_protocol::{CooperativeId, Entry, Era, Header, Jump, QUORUM, ReplicaId, ShardId};
 
 use crate::{Client, Error, Statement};
 
@@ -120,13 +120,21 @@ pub(super) fn is_credible(date_ms: u64, own_ms: u64) -> bool {
 }
 
 impl Client {
-    /// A shard's calendar as of a statement's block, by all that a quorum knows.
+    /// A cooperative's calendar as of a statement's block, by all that a quorum knows. It is that of its first shard,
+    /// since no cooperative moves before format 3.
     pub(super) async fn calendar(
         &self,
-        shard: ShardId,
-        &Statement { height, time_ms, switch, .. }: &Statement,
+        cooperative: CooperativeId,
+        &Statement { mut height, time_ms, switch, ref departures, .. }: &Statement,
         own_ms: u64,
     ) -> Result<Calendar, Error> {
+        let shard = self.network().stays(cooperative)[0].shard;
+        if !departures.is_empty() {
+            height = match self.latest(shard).filter(|it| it.header.has_format_3()) {
+                Some(seen) => seen.header.height,
+                None => self.pulse(shard).await?.height,
+            };
+        }
         let read = |jumps: &[&Jump]| match switch {
             Some(switch) => Calendar::frozen(jumps, switch.date_ms),
             None => Calendar::new(jumps, time_ms, own_ms),
@@ -163,13 +171,16 @@ impl Client {
     }
 
     /// The greatest `figure` of the steps back before a statement's block, or 0. If one was not noted, that is any.
+    /// So it is after a move, since several shards' dates have had a say.
     async fn most_of_falls(
         &self,
         shard: ShardId,
-        &Statement { height, era, .. }: &Statement,
+        &Statement { height, era, ref departures, .. }: &Statement,
         figure: impl Fn(&Jump) -> u64,
     ) -> Result<u64, Error> {
-        if era == Era::default() {
+        if !departures.is_empty() {
+            return Ok(u64::MAX);
+        } else if era == Era::default() {
             return Ok(0);
         }
         let most = |jumps: &[&Jump]| {

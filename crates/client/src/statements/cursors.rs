@@ -12,7 +12,7 @@ use crate::Error;
 /// What each resume adds to later cursors. It is 30 years of 10,000 entries a second.
 pub const CURSOR_STEP: u64 = 10_000_000_000_000;
 
-/// The cursor of a cooperative's entry or notice with this number, which is in the block at `height`.
+/// The cursor of a cooperative's entry or notice with this number, which is at this one of the cooperative's heights.
 pub fn cursor_of(network: &Network, cooperative: CooperativeId, number: u64, height: u64) -> u64 {
     let last_before = resume_heights(network, cooperative).iter().rposition(|&it| it < height);
     last_before.map_or(0, |place| place as u64 + 1) * CURSOR_STEP + number
@@ -20,8 +20,8 @@ pub fn cursor_of(network: &Network, cooperative: CooperativeId, number: u64, hei
 
 /// The blocks from which the cooperative's shard has resumed, oldest resume first.
 fn resume_heights(network: &Network, cooperative: CooperativeId) -> Vec<u64> {
-    let resumes = network.shard_of(cooperative).into_iter().flat_map(|it| network.resumes(it));
-    resumes.map(|(_, resume)| resume.height).collect()
+    let resumes = network.resumes_of(cooperative);
+    resumes.map(|(epoch, it)| network.height_in(cooperative, *epoch, it.height)).collect()
 }
 
 impl<C: Copies> Statements<C> {

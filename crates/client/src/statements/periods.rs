@@ -86,11 +86,13 @@ impl<C: Copies> Statements<C> {
         let needs_jumps = match count.switch {
             // The cooperative has had no period before format 3.
             Some(switch) if switch.date_ms == 0 => false,
+            // What its present shard's date has done says nothing of its first.
+            Some(_) if !count.departures.is_empty() => true,
             None if !is_credible(count.time_ms, own_ms) => true,
             _ => self.has_stepped_back(&count, dates_ms).await?,
         };
         let calendar = match needs_jumps {
-            true => self.client.calendar(self.sources.shard, &count, own_ms).await?,
+            true => self.client.calendar(self.series.cooperative(), &count, own_ms).await?,
             false => Calendar::default(),
         };
         let closed_ms = calendar.closed_ms(&count, own_ms);

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 
 use rayon::slice::ParallelSliceMut;
 
-use super::{Kind, Verdict, fates::Case, homes::STAY};
+use super::{Kind, Verdict, fates::Case};
 use crate::{
     balances::{Balance, Opening},
     entries::Entry,
@@ -95,7 +95,7 @@ fn check_legs(
     for (_, fate) in case.fates() {
         match fate.decision {
             Some(record) if record.outcome == Outcome::Committed => {
-                let height = |leg: Leg| Some(case.homes.place(leg.0.cooperative, record)?.1 % STAY);
+                let height = |leg: Leg| Some(case.homes.place(leg.0.cooperative, record)?.1);
                 owed.extend(legs(fate.transfer).filter_map(|leg| Some((leg, height(leg)?))));
             }
             Some(_) => {}

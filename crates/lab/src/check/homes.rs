@@ -10,7 +10,7 @@
 use crate::{history::Record, moves::Move, size::Size, trace::Transfer};
 
 /// No shard reaches this height.
-pub const STAY: u64 = 1_000_000_000_000;
+const STAY: u64 = 1_000_000_000_000;
 
 /// A cooperative's time on one shard.
 #[derive(Clone, Copy)]

@@ -210,6 +210,7 @@ impl Books {
             backdated: own.backdated,
             switch: own.added.switch(),
             once: KeyTable::summaries(&own.added.once),
+            departures: own.added.departures.clone(),
         }
     }
 

@@ -14,11 +14,12 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    CooperativeId, Cover, Message, OnceKey, OnceTable, Part, RequestId, ShardId, Stay, encode,
+    CooperativeId, Cover, Departure, Message, OnceKey, OnceTable, Part, RequestId, ShardId, Stay,
+    encode,
 };
 
 use super::{
-    Departure, Role, Sealed,
+    Role, Sealed,
     pieces::{Edits, Handover, Piece, Queue, tables_digest},
 };
 use crate::{
@@ -174,8 +175,10 @@ impl Books {
     ) {
         let (rules, stream) =
             (block.network.rules(), &mut self.streams[copying.destination().index()]);
-        let is_light = stream.load() <= (rules.stream_weight / 4).into() && stream.is_prompt(rules);
-        let is_full = stream.load() >= rules.stream_weight.into();
+        // One block adds at most a quarter of this, however narrow the rules make a stream.
+        let capacity = u64::from(rules.stream_weight.max(rules.block_weight / 2));
+        let is_light = stream.load() <= capacity / 4 && stream.is_prompt(rules);
+        let is_full = stream.load() >= capacity;
         // A cooperative that has left adds no more.
         if (is_full && !self.cooperatives[slot].is_shadow()) || !(copying.has_begun || is_light) {
             *copying = Copying { to: copying.to, ..Copying::default() };
@@ -279,7 +282,7 @@ impl Books {
         Parts { stream, slot: copying.to.1, spare_bytes: 0, has_sent: false }
             .send(&Piece::Handover(Arc::new(handover)), net);
         self.vacate(slot);
-        self.cooperatives[slot].added.departures = departures.into();
+        self.cooperatives[slot].added.departures = departures;
     }
 }
 

@@ -28,10 +28,10 @@ mod pieces;
 mod shadow;
 mod times;
 
-use std::{mem, sync::Arc};
+use std::mem;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{CooperativeId, Header, Network, Part, Rekey, Series, ShardId, Stay};
+use tallyport_protocol::{CooperativeId, Departure, Header, Network, Part, Rekey, ShardId, Stay};
 
 pub use self::pause::MoveProgress;
 use self::{copy::Copying, pieces::Queue, shadow::Shadow};
@@ -59,13 +59,6 @@ pub(crate) enum Role {
     Shadow(Shadow),
     /// The cooperative has been handed over, or its copy called off.
     Vacant,
-}
-
-/// How far a cooperative's two series had got when it left a shard.
-#[derive(Clone, Copy, BorshSerialize, BorshDeserializeBounded)]
-pub(crate) struct Departure {
-    entries: u64,
-    notices: u64,
 }
 
 /// A block whose accounts and ids have been sealed.
@@ -221,9 +214,6 @@ impl CooperativeState {
     }
 }
 
-/// A cooperative's departures, oldest first. A vacant slot keeps those up to its own.
-pub(crate) type Departures = Arc<[Departure]>;
-
 impl Ledger {
     /// The slot of a cooperative that this shard serves.
     pub(crate) fn slot(&self, id: CooperativeId) -> Option<usize> {
@@ -256,13 +246,29 @@ impl Ledger {
         Some(CopyProgress { copied_accounts: rows.into(), is_complete, differs })
     }
 
-    /// The last number that a series had in each of its cooperative's earlier stays, as far as this shard knows of them.
-    pub fn departures(&self, series: Series) -> impl Iterator<Item = u64> {
-        let slots = self.network.slots(self.header.shard).iter().zip(&self.books.cooperatives);
-        let known = slots
-            .filter(|(id, _)| **id == series.cooperative())
-            .map(|(_, own)| &*own.added.departures);
-        let longest = known.max_by_key(|it| it.len()).unwrap_or_default();
-        longest.iter().map(move |it| if series.has_notices() { it.notices } else { it.entries })
+    /// How a cooperative's earlier stays ended, as far as this shard knows. It knows of its own.
+    pub fn departures(&self, id: CooperativeId) -> &[Departure] {
+        let own = self.network.stays(id).iter().filter(|it| it.shard == self.header.shard);
+        let known = own.map(|it| &self.books.cooperatives[it.slot].added.departures[..]);
+        known.max_by_key(|it| it.len()).unwrap_or_default()
+    }
+
+    /// The cooperatives whose accounts this shard has, ascending.
+    pub fn cooperatives(&self) -> impl Iterator<Item = CooperativeId> + use<> {
+        self.held().into_iter().map(|(_, id)| id)
+    }
+
+    /// A cooperative that has left this shard in `network`, by a move that this state has not executed. The shard can never
+    /// go on from here, since it would hand over a state that the cooperative no longer has.
+    pub fn predates_move(&self, network: &Network) -> Option<CooperativeId> {
+        let (shard, digest) = (self.header.shard, self.books.amending.next);
+        let executed =
+            self.next_network.epochs().find(|it| it.amendment_digest() == digest)?.epoch();
+        network.slots(shard).iter().copied().find(|&id| {
+            network
+                .stays(id)
+                .array_windows()
+                .any(|[from, to]| from.shard == shard && to.epoch > executed)
+        })
     }
 }

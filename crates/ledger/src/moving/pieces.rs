@@ -4,11 +4,11 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    Account, Amount, Backdated, Cover, Digest, Domain, IndexPage, OnceKey, OnceRecord, OnceTable,
-    Rekey, RequestId,
+    Account, Amount, Backdated, Cover, Departure, Digest, Domain, IndexPage, OnceKey, OnceRecord,
+    OnceTable, Rekey, RequestId,
 };
 
-use super::{Departure, times::Times};
+use super::times::Times;
 use crate::{
     accounts::Summary,
     commit::{Reservation, ReturnDays},

@@ -128,7 +128,7 @@ impl Books {
         own.added.once.iter_mut().zip(handover.floors_ms).for_each(|(it, ms)| it.floor_ms = ms);
         own.added.earlier_entries = handover.earlier_entries;
         own.added.switched_ms = handover.switched_ms;
-        own.added.departures = handover.departures.as_slice().into();
+        own.added.departures = handover.departures.clone();
         own.added.role = Role::Home;
         for (queue, remainder) in Queue::BOTH.into_iter().zip(&handover.ids) {
             self.ids[queue.at(slot)].take_remainder(remainder, block.date_ms);

@@ -181,6 +181,13 @@ fn a_cooperative_of_50_000_accounts_is_copied_in_a_few_blocks() {
 }
 
 #[test]
+fn a_stream_that_is_far_narrower_than_a_block_still_carries_a_copy() {
+    let mut world =
+        narrow(20_000, |it| (it.rules.block_weight, it.rules.stream_weight) = (32_768, 40));
+    world.copy(1, 2).play("block 1 1 1 1").complete_copy().finish_move(1);
+}
+
+#[test]
 fn a_copy_or_a_move_that_breaks_a_rule_changes_nothing() {
     let (copy, shift) = (
         |cooperative, to| Change::Copy { cooperative: CooperativeId(cooperative), to: ShardId(to) },

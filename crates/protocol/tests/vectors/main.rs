@@ -14,6 +14,7 @@ mod halts;
 mod lapses;
 mod manifests;
 mod mint;
+mod moves;
 mod once_keys;
 mod purposes;
 mod resumes;

@@ -12,12 +12,14 @@
 //! |---|---|
 //! | The decision, and at home its request | It has found it |
 //! | Never, with a signature if that was asked for | It is home, its ledger will never admit the id, and no segment of its catalog has it |
+//! | Not here, with such a signature | The cooperative has moved, this is or was its home, and it neither has decided the id nor will |
 //! | Too old | Only pruned segments could have it |
 //! | Nothing | The id may yet be decided, or a segment that could have it is out of reach |
 
 use std::{
     cell::LazyCell,
     collections::{BTreeMap, BTreeSet},
+    sync::Arc,
     time::Duration,
 };
 
@@ -26,7 +28,7 @@ use tallyport_archive::history::{Lookup, Reach};
 use tallyport_ledger::Admission;
 use tallyport_net::ClientId;
 use tallyport_protocol::{
-    RequestKey,
+    Network, RequestKey,
     catalog::Catalog,
     wire::{MAX_ITEMS, Serial, ToClient},
 };
@@ -108,7 +110,8 @@ pub(crate) struct Search {
     reach: Reach,
     /// The ledger's when the search began.
     catalog: Catalog,
-    /// The ids that could never be decided after that.
+    network: Arc<Network>,
+    /// The ids that this shard could never decide after that.
     closed: BTreeSet<RequestKey>,
 }
 
@@ -156,7 +159,7 @@ impl Service {
     /// The signatures that a client has asked for, on any of these ids that were never decided.
     fn attest(
         &mut self,
-        cx: &Context<'_>,
+        network: &Network,
         client: ClientId,
         never: &[RequestKey],
     ) -> Vec<ToClient> {
@@ -165,9 +168,7 @@ impl Service {
         let never = LazyCell::new(|| BTreeSet::from_iter(never));
         let (due, others) = attestations.drain(..).partition(|(key, _)| never.contains(key));
         *attestations = others;
-        let sign = |(key, serial)| {
-            ToClient::Absent(serial, self.signer.sign_absence(&cx.host.network, key))
-        };
+        let sign = |(key, serial)| ToClient::Absent(serial, self.signer.sign_absence(network, key));
         due.into_iter().map(sign).collect()
     }
 
@@ -217,15 +218,25 @@ impl Service {
         reach: Reach,
     ) {
         let (ledger, mut closed) = (cx.chain.ledger(), BTreeSet::new());
+        let network = ledger.network().clone();
         let undecided = LazyCell::new(|| BTreeSet::from_iter(ledger.settled().undecided()));
         keys.retain(|&key| match ledger.settled().admission(key, 0) {
             // The id of an expiry is the ledger's own, and was never admitted.
             Some(Admission::Fresh | Admission::Premature) => key.name().is_alias(),
             Some(Admission::Forgotten) => !undecided.contains(&key) && closed.insert(key),
-            Some(Admission::Used) | None => true,
+            Some(Admission::Used) => {
+                let has_moved = network.stays(key.submitter).len() > 1;
+                closed.extend((has_moved && !undecided.contains(&key)).then_some(key));
+                true
+            }
+            None => {
+                let has_left = network.former_homes(key.submitter).contains(&ledger.header().shard);
+                closed.extend(has_left.then_some(key));
+                true
+            }
         });
         let catalog = ledger.catalog().clone();
-        self.search(cx, Search { client, asker, asked, reach, catalog, closed }, keys);
+        self.search(cx, Search { client, asker, asked, reach, catalog, network, closed }, keys);
     }
 
     /// Looks for these ids as far as the search reaches, now or when there is room.
@@ -278,7 +289,12 @@ impl Service {
             );
         }
         absent.retain(|key| search.closed.contains(key));
-        answers.extend(self.attest(cx, client, &absent));
+        answers.extend(self.attest(&search.network, client, &absent));
+        let moved = Vec::from_iter(
+            absent.extract_if(.., |it| search.network.stays(it.submitter).len() > 1),
+        );
+        answers
+            .extend((!moved.is_empty()).then(|| ToClient::NotHere(search.network.epoch(), moved)));
         answers.extend((!absent.is_empty()).then_some(ToClient::Never(absent)));
         let settled = cx.chain.ledger().settled();
         let undecided = LazyCell::new(|| BTreeSet::from_iter(settled.undecided()));

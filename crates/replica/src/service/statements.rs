@@ -7,6 +7,8 @@
 //!
 //! A reader that is up to date may have its next questions taken as asked. It then gets each
 //! block's entries unasked, in the same packet as that block's decisions.
+//!
+//! Entries stay on the shard that made them. A former home serves its own, and the present one's count says which those are.
 
 use std::{ops::Range, time::Duration};
 
@@ -14,7 +16,7 @@ use futures::FutureExt;
 use tallyport_archive::history::{Entries, Reach};
 use tallyport_net::ClientId;
 use tallyport_protocol::{
-    CountProof,
+    CountProof, Departure,
     catalog::Catalog,
     wire::{ENTRIES_WAIT, EntriesRequest, Excerpt, Serial, ToClient},
 };
@@ -39,8 +41,8 @@ pub(crate) struct Reading {
     asker: Account,
     request: EntriesRequest,
     wanted: Range<u64>,
-    /// The count and the catalog, as of one block.
-    latest: CountProof,
+    /// The count and the catalog, as of one block. A former home has no count.
+    latest: Option<CountProof>,
     catalog: Catalog,
     reach: Reach,
 }
@@ -55,8 +57,12 @@ impl Service {
         request: EntriesRequest,
     ) {
         let Some(session) = self.sessions.get_mut(&client) else { return };
-        let count = cx.chain.ledger().entry_count(request.series);
-        let must_wait = request.wait && count.is_some_and(|count| count <= request.after);
+        let (ledger, id) = (cx.chain.ledger(), request.series.cooperative());
+        let is_arriving = || cx.host.network.shard_of(id) == Some(ledger.header().shard);
+        let must_wait = request.wait
+            && ledger
+                .entry_count(request.series)
+                .map_or_else(is_arriving, |count| count <= request.after);
         let readers = &mut session.readers;
         if must_wait && readers.waiting.len() < WAITING {
             readers.waiting.push((serial, request, cx.host.clock.elapsed() + ENTRIES_WAIT));
@@ -105,12 +111,16 @@ impl Service {
         request: EntriesRequest,
     ) {
         let EntriesRequest { series, after, until, .. } = request;
-        let prove =
-            |certificate| cx.chain.ledger().prove_entry_count(series.cooperative(), certificate);
-        let Some(latest) = cx.chain.certificate().and_then(prove) else {
-            return cx.decline(client, serial, "block_not_reached");
+        let (ledger, id) = (cx.chain.ledger(), series.cooperative());
+        let latest = cx.chain.certificate().and_then(|it| ledger.prove_entry_count(id, it));
+        let is_here = |stay: usize| ledger.network().stays(id)[stay].shard == ledger.header().shard;
+        let last = match (Departure::find(ledger.departures(id), series, after), &latest) {
+            (Some((stay, last)), _) if is_here(stay) => last,
+            (Some(_), Some(_)) => after,
+            (None, Some(latest)) => latest.resident.count(series),
+            (_, None) => return cx.decline(client, serial, "block_not_reached"),
         };
-        let wanted = after.saturating_add(1)..latest.resident.count(series).min(until) + 1;
+        let wanted = after.saturating_add(1)..last.min(until) + 1;
         let (catalog, reach) = (cx.chain.ledger().catalog().clone(), Reach::Memory);
         let entries = cx.history.entries(&catalog, series, wanted.clone(), reach).now_or_never();
         let reading = Reading { client, serial, asker, request, wanted, latest, catalog, reach };
@@ -135,14 +145,29 @@ impl Service {
                 return cx.decline(client, serial, "history_out_of_reach");
             }
             (Entries::Proved(extracts), _) => {
-                let excerpt = Box::new(Excerpt { latest: reading.latest, extracts });
+                let Some(latest) = reading.latest else {
+                    return cx.post.to_client(client, &ToClient::FormerEntries(serial, extracts));
+                };
+                let excerpt = Box::new(Excerpt { latest, extracts });
                 let sequel = excerpt.sequel(reading.request);
                 cx.post.to_client(client, &ToClient::Entries(serial, excerpt));
                 return sequel
                     .into_iter()
                     .for_each(|next| self.on_entries(cx, client, serial, next));
             }
-            (Entries::Pruned(kept_after), _) => ToClient::EntriesGone(serial, kept_after),
+            (Entries::Pruned(kept_after), _) => {
+                // The entries that follow that stay are another shard's, which may keep them.
+                let EntriesRequest { series, after, .. } = reading.request;
+                let stay = Departure::find(
+                    cx.chain.ledger().departures(series.cooperative()),
+                    series,
+                    after,
+                );
+                ToClient::EntriesGone(
+                    serial,
+                    stay.map_or(kept_after, |(_, last)| kept_after.min(last)),
+                )
+            }
             (Entries::Unavailable, None) => {
                 return cx.decline(client, serial, "history_out_of_reach");
             }

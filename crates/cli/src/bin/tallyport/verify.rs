@@ -89,9 +89,8 @@ fn mind_retired_keys(
         is_retired(it.header.shard, it.header.epoch(), it.certificate.signers)
     });
     let is_of_absence = Absence::from_file(bytes).is_ok_and(|it| {
-        network
-            .shard_of(it.key.submitter)
-            .is_some_and(|home| is_retired(home, it.epoch, it.certificate.signers))
+        it.quorums(network)
+            .is_ok_and(|all| all.iter().any(|(home, its)| is_retired(*home, it.epoch, its.signers)))
     });
     let is_of_lapse =
         Lapse::from_file(bytes).is_ok_and(|it| is_retired(it.question.home, it.epoch, it.signers));

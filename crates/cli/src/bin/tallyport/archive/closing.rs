@@ -15,7 +15,7 @@ use std::{
     path::Path,
 };
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use serde_json::json;
 use tallyport::{
     durable::Draft,
@@ -23,7 +23,7 @@ use tallyport::{
 };
 use tallyport_ledger::{
     Ledger,
-    audit::{Position, reconcile},
+    audit::{Position, reconcile, straddled},
 };
 use tallyport_protocol::{AccountStatus, CooperativeId, Inheritance, Network, ShardId, StreamHead};
 
@@ -146,9 +146,16 @@ impl Closing {
         answer: Answer,
     ) -> Result<Answer> {
         let (is_all, is_one_moment) = (self.is_all(network), self.is_one_moment());
-        let Self { table, csv, keys, states, total, not_open, suspended, .. } = self;
+        let Self { only, table, csv, keys, states, total, not_open, suspended, .. } = self;
         let money = |sum: i128| network.exponent().show(sum);
         let positions = Vec::from_iter(states.values().map(|it| it.position.clone()));
+        if let Some(id) =
+            straddled(network, &positions).filter(|&id| only.is_none_or(|it| it == id))
+        {
+            bail!(
+                "cooperative {id} has moved between the shards' latest archived blocks: export again in 30 s"
+            );
+        }
         let totals = is_all.then(|| reconcile(network, &positions)).transpose()?;
         let (_, rows) = table.finish(out)?;
         let times = || states.values().map(|it| it.time_ms);

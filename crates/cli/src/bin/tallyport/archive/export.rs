@@ -84,12 +84,14 @@ pub async fn run(args: Args) -> Result<Answer> {
         source.follow().await?;
         let home = source.session.folder.home_of(id);
         let home = home.with_context(|| format!("there is no cooperative {id}"))?;
-        source.archives.retain(|archive| archive.shard() == home);
+        let homes =
+            Vec::from_iter(source.session.network().former_homes(id).into_iter().chain([home]));
+        source.archives.retain(|archive| homes.contains(&archive.shard()));
         let dir = source.session.folder.path().display();
-        ensure!(
-            !source.archives.is_empty(),
-            "{dir} has no replica of shard {home}: give --archive"
-        );
+        for home in homes {
+            let is_at_hand = source.archives.iter().any(|archive| archive.shard() == home);
+            ensure!(is_at_hand, "{dir} has no replica of shard {home}: give --archive");
+        }
     }
     let out = Destination::open(&args.out, source.session.network().exponent())?;
     let answer = if args.balances_only {

@@ -305,8 +305,14 @@ async fn missing_segments(archives: &[Archive], rebuilt: &Rebuilt) -> Result<u64
     Ok(present.gaps(&(pruned.min(end)..end)).map(|gap| gap.end - gap.start).sum())
 }
 
-/// What a rebuilt shard has taken that another's resume has undone, in words.
+/// What a rebuilt shard has taken that another's resume has undone, or the move that it lacks, in words.
 pub fn undone(rebuilt: &Ledger, network: &Network) -> Option<String> {
+    if let Some(id) = rebuilt.predates_move(network) {
+        let &Header { shard, height, .. } = rebuilt.header();
+        return Some(format!(
+            "Shard {shard} is rebuilt to block {height}, but a later block of it has executed the move of cooperative {id}."
+        ));
+    }
     Some(went_too_far(rebuilt, rebuilt.rests_on_undone(network)?))
 }
 
