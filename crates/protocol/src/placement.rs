@@ -51,9 +51,7 @@ impl Placement {
         let mut slots = Vec::from_iter(self.slots.iter().map(|it| it.to_vec()));
         slots.resize(shards, Vec::new());
         let mut residents = vec![Vec::new(); shards];
-        for (at, (entry, membership)) in
-            manifest.cooperatives.iter().zip(&bylaws.memberships).enumerate()
-        {
+        for (at, entry) in manifest.cooperatives.iter().enumerate() {
             let id = CooperativeId(at as u32);
             residents[entry.shard.index()].push(id);
             let mut begin = |shard: ShardId| {
@@ -69,8 +67,9 @@ impl Placement {
                 let stays = homes[at].stays.iter().copied().chain([present]).collect();
                 homes[at] = Homes { present, stays, copy: None };
             }
-            if homes[at].copy.map(|it| it.shard) != membership.destination {
-                homes[at].copy = membership.destination.map(begin);
+            let destination = bylaws.memberships.get(at).and_then(|it| it.destination);
+            if homes[at].copy.map(|it| it.shard) != destination {
+                homes[at].copy = destination.map(begin);
             }
         }
         Self {

@@ -133,6 +133,18 @@ fn the_audit_balances_when_a_cooperative_has_issued_and_its_shards_are_read_at_a
 }
 
 #[test]
+fn a_source_cannot_go_on_from_a_state_before_a_move_that_is_in_force() {
+    let mut world = chartered();
+    let before = world.copy(1, 2).complete_copy().ledgers.clone();
+    let committed = world.commit_move(1).ledgers[1].clone();
+    let lacks = |ledger: &Ledger| ledger.predates_move(&world.network);
+    assert_eq!(
+        [&before[1], &committed, &before[0], &before[2]].map(lacks),
+        [Some(ONE), None, None, None]
+    );
+}
+
+#[test]
 fn a_replaced_key_does_not_work_again_on_a_shard_that_had_not_heard_of_that() {
     let mut world = chartered();
     let rekey = Rekey::sign(&world.network, ONE, key(40).public(), world.now_ms, &key(11)).unwrap();

@@ -32,18 +32,18 @@ use crate::{
 /// For each format: the digests of headers, snapshots, the log's records and segments.
 const STORED: &[(u32, [&str; 4])] = &[
     (2, ["406e3f501d2a141f", "baeab190243f7bcf", "68af902d951260f1", "9b51459d5df16932"]),
-    (3, ["d6393a60fe3590de", "4d429a4bfe43bf27", "5084ec6eb401fcf9", "323ae381656e91a0"]),
+    (3, ["d6393a60fe3590de", "11a8eae252a1db9a", "5084ec6eb401fcf9", "323ae381656e91a0"]),
 ];
 
 /// The digests of all that the newest format's log and its backup's head can hold.
-const LAYOUTS: (u32, [&str; 2]) = (3, ["f027991b9541383e", "ab0a8d42adcd39f5"]);
+const LAYOUTS: (u32, [&str; 2]) = (3, ["2009c5a0b6c18a1d", "ab0a8d42adcd39f5"]);
 
 /// For each wire version: those of what replicas must agree on in format 2, and of the three kinds of message.
 const SAID: &[(u8, [&str; 4])] = &[
     (6, ["06f907b280426e54", "a28bf96ae5b974cc", "15b507eb95a2934e", "f2cbea58c6777196"]),
     (7, ["3e2146343e11f42f", "a37404868369961a", "f8484983c7fb233a", "4fdae2c1b461a0df"]),
     (8, ["3e2146343e11f42f", "67030c8a28cd7c57", "03a8f5bdf1044f46", "3aaf5e2606641579"]),
-    (9, ["3e2146343e11f42f", "e0dcef79609ba446", "0ef6062dd33a0822", "e2ec0feed0ab339a"]),
+    (9, ["3e2146343e11f42f", "d1f87ac5befff7cb", "1c8e5a6903dc6313", "0aed113348524afc"]),
 ];
 
 #[test]

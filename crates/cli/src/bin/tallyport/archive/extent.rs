@@ -52,15 +52,19 @@ impl Extent {
 
     /// Whether it has a block with this time, of a segment below `end`.
     pub fn has(&self, shard: ShardId, end: u64, time_ms: u64) -> bool {
-        end <= self.open_segments[&shard] && time_ms < self.until_ms
+        self.open_segments.get(&shard).is_some_and(|&open| end <= open) && time_ms < self.until_ms
     }
 
-    /// Refuses to follow an export of other things.
+    /// Refuses to follow an export of other things. A network may have had shards added since, and a cooperative may have moved.
     pub fn check_same(&self, earlier: &Self) -> Result<()> {
         ensure!(self.network == earlier.network, "--after names an export of another network");
+        let (own, before) = (&self.open_segments, &earlier.open_segments);
+        let goes_on = match self.cooperative {
+            Some(_) => before.keys().all(|shard| own.contains_key(shard)),
+            None => own.keys().take(before.len()).eq(before.keys()),
+        };
         ensure!(
-            self.cooperative == earlier.cooperative
-                && self.open_segments.keys().eq(earlier.open_segments.keys()),
+            self.cooperative == earlier.cooperative && goes_on,
             "--after names an export of other shards or cooperatives: give the same flags"
         );
         Ok(())
@@ -87,7 +91,7 @@ impl Extent {
 
     /// Whether it reaches as far as another, in time and in every shard.
     pub fn reaches(&self, earlier: &Self) -> bool {
-        let mut segments = self.open_segments.values().zip(earlier.open_segments.values());
-        self.until_ms >= earlier.until_ms && segments.all(|(own, other)| own >= other)
+        let is_reached = |(shard, open)| self.open_segments.get(shard) >= Some(open);
+        self.until_ms >= earlier.until_ms && earlier.open_segments.iter().all(is_reached)
     }
 }
