@@ -12,6 +12,7 @@ use crate::{
     accounts::{Changes, View, Workspace},
     amending::after_resume,
     books::Books,
+    commit::cosigning::Cosigned,
     commit::{Claim, Closes, Closing, Execution},
     decisions::{Decided, Hashed},
     entries::Daybook,
@@ -229,6 +230,8 @@ impl<'a> Branch<'a> {
         if network.resumed_from(parent).is_some() {
             books.amending.resume(network);
         }
+        let cosigned =
+            if threads.are_several { Cosigned::of(&inputs) } else { Cosigned::default() };
         let mut execution = Execution {
             network,
             shard: parent.shard,
@@ -243,6 +246,7 @@ impl<'a> Branch<'a> {
             requests: Vec::with_capacity(weight / 2),
             daybook: Daybook::new(network, parent.shard),
             closes: Closes::default(),
+            cosigned: &cosigned,
             shelf_life: ShelfLife { until_ms: u64::MAX, lease_view: u64::MAX },
         };
         let leader = leaders::leader(parent.shard, view);
@@ -251,7 +255,8 @@ impl<'a> Branch<'a> {
             let ((), digests) = threads.join(|| execution.prefetch(&inputs), bodies);
             execution.run(parent, leader, &inputs, &digests);
         };
-        let ((), inputs_digest) = threads.join(run, || inputs.digest());
+        let beside = || threads.join(|| cosigned.check(network, parent.shard), || inputs.digest());
+        let ((), ((), inputs_digest)) = threads.join(run, beside);
 
         let shelf_life = execution.shelf_life;
         let Execution { accounts, ids, mut books, decisions, requests, daybook, .. } = execution;

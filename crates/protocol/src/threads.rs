@@ -37,7 +37,8 @@ pub fn allow_workers() {
 /// Whether some work is spread over threads.
 #[derive(Clone, Copy)]
 pub struct Threads {
-    pub(crate) are_several: bool,
+    /// Whether it is. Work that only a worker would gain from is otherwise left out.
+    pub are_several: bool,
 }
 
 impl Threads {

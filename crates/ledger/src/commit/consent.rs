@@ -127,11 +127,6 @@ impl Execution<'_> {
             && self.is_permitted(claim)
     }
 
-    /// The first debit here whose payer has not signed.
-    pub(super) fn unsigned_leg(&self, claim: &Claim<'_>) -> Option<u16> {
-        claim.signed.unsigned_leg(self.network, self.shard, &claim.promise.request)
-    }
-
     /// Whether the request has its payer's permit for this era, or needs none.
     pub(super) fn is_permitted(&self, claim: &Claim<'_>) -> bool {
         let (id, slot, rules) = (claim.promise.key.id, claim.own_slot, self.network.rules());

@@ -34,7 +34,7 @@
 //! | `once.rs` | Keys that let one payment be sent under many ids |
 //! | `supply.rs` | Issuing and redeeming, which alone change how much money there is |
 //!
-//! `room.rs` is back-pressure and `prefetch.rs` is speed. Neither bears on the invariants. A transfer runs wholly before a
+//! `room.rs` is back-pressure, and `prefetch.rs` and `cosigning.rs` are speed. None bears on the invariants. A transfer runs wholly before a
 //! cooperative's move or wholly after it, which `../moving/pause.rs` sees to.
 //!
 //! # Invariants
@@ -57,6 +57,7 @@
 
 mod account_changes;
 mod consent;
+pub(crate) mod cosigning;
 mod holds;
 mod home;
 mod once;
@@ -124,6 +125,8 @@ pub(crate) struct Execution<'a> {
     pub daybook: Daybook<'a>,
     /// What its closes would otherwise each search the books for.
     pub closes: Closes,
+    /// The signatures that a worker checks ahead.
+    pub cosigned: &'a cosigning::Cosigned<'a>,
     /// How soon voters must have it.
     pub shelf_life: ShelfLife,
 }
@@ -285,7 +288,7 @@ impl<'a> Execution<'a> {
             Err(Refusal { reason: Reason::NotSigned, leg: 0 })
         } else if signed.request.has_expired(self.now_ms) || self.is_of_another_era(*key) {
             Err(Refusal { reason: Reason::Expired, leg: 0 })
-        } else if let Some(leg) = signed.unsigned_leg(self.network, self.shard, &digest) {
+        } else if let Some(leg) = self.unsigned_leg(signed, &digest) {
             Err(Refusal { reason: Reason::NotSigned, leg })
         } else if let Err(refusal) = self.mark_co_payers(signed, digest) {
             Err(refusal)

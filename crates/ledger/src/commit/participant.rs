@@ -54,7 +54,7 @@ impl Execution<'_> {
         }
         let refusal = if !self.is_new_draw(&claim) {
             no_consent(claim.promise.postings[0].leg)
-        } else if let Some(leg) = self.unsigned_leg(&claim) {
+        } else if let Some(leg) = self.unsigned_leg(signed, &claim.promise.request) {
             Some(Refusal { reason: Reason::NotSigned, leg })
         } else {
             self.remember(&claim, Seen::Drawn);

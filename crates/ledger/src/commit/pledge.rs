@@ -67,7 +67,7 @@ impl Execution<'_> {
         if !self.books.wants_preview(self.network, &claim, self.now_ms, is_unseen)
             || !self.is_up(claim.promise.key, claim.home)
             || !self.is_permitted(&claim)
-            || self.unsigned_leg(&claim).is_some()
+            || self.unsigned_leg(signed, &claim.promise.request).is_some()
         {
             return;
         }

@@ -3,7 +3,7 @@
 use std::{slice::from_ref, thread};
 
 use tallyport_ledger::Admission;
-use tallyport_protocol::{Amount, Opening, Rules, ShardId, threads};
+use tallyport_protocol::{Amount, Opening, Outcome, Reason, Rules, ShardId, threads};
 
 use crate::harness::{START_MS, World};
 
@@ -74,6 +74,27 @@ fn heavy_blocks_give_the_same_state_on_several_threads_as_on_one() {
         play()
     });
     assert!(play() == with_workers.join().unwrap());
+}
+
+#[test]
+fn a_worker_finds_the_forged_signatures_among_a_heavy_blocks_co_payers_and_no_others() {
+    threads::allow_workers();
+    let mut world = World::with(|manifest| {
+        manifest.opening =
+            Opening::Generated { accounts_per_cooperative: 1_000, balance: Amount(2) };
+        manifest.rules = Rules::new(3, 1_000);
+    });
+    let text = |it| format!("0:{it}=1 3:{it}=1 -> 0:{}=2", (it + 1) % 1_000);
+    let mut requests = Vec::from_iter((0..1_000).map(|it| world.signed(&text(it))));
+    for at in (1..1_000).step_by(7) {
+        requests[at].signatures = requests[at - 1].signatures.clone();
+    }
+    world.submit(&requests);
+    let forged = Outcome::Aborted { reason: Reason::NotSigned, leg: 1 };
+    for (at, signed) in requests.iter().enumerate() {
+        let expected = if at % 7 == 1 { forged } else { Outcome::Committed };
+        assert_eq!(world.outcome(signed.request.key), Some(expected), "request {at}");
+    }
 }
 
 #[test]

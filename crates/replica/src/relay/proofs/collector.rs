@@ -13,12 +13,15 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    iter::repeat_n,
     mem,
     ops::RangeInclusive,
     time::Duration,
 };
 
+use foldhash::HashMap;
 use rand::CryptoRng;
+use smallvec::SmallVec;
 use tallyport_net::{ClientId, Setbacks};
 use tallyport_protocol::{
     ByShard, CooperativeId, Decision, DecisionProof, Finality, LiveNetwork, PROMISE, ProofError,
@@ -49,6 +52,9 @@ const CLIENTS_PER_COOPERATIVE: usize = 8;
 /// The decisions in one block of a *busy* client. With fewer it may have none in the next, and with more its wake-ups cost little.
 const BUSY: RangeInclusive<usize> = 3..=64;
 
+/// Those of one cooperative, of which there are seldom more.
+type Clients = SmallVec<[ClientId; 2]>;
+
 #[expect(clippy::large_enum_variant, reason = "the large variant is the common one")]
 pub(crate) enum Effect {
     Subscribe(ReplicaId, Subscription),
@@ -63,10 +69,10 @@ pub(crate) struct Collector {
     sources: ByShard<Source>,
     early: ByShard<Vec<Early>>,
     /// Each cooperative's clients that have made this replica their relay.
-    relayed: BTreeMap<CooperativeId, Vec<ClientId>>,
+    relayed: BTreeMap<CooperativeId, Clients>,
     /// Until when certificates are checked, for each client that has had a false proof.
     wary: BTreeMap<ClientId, Duration>,
-    commits: BTreeMap<RequestKey, Commit>,
+    commits: HashMap<RequestKey, Commit>,
     held: BTreeMap<ClientId, Vec<Proofs>>,
     /// The busy clients of the latest block, and when the next block is late.
     busy: Vec<ClientId>,
@@ -82,8 +88,8 @@ pub(crate) struct Collector {
 /// A commit of home, and who waits for which shards' proofs of it.
 struct Commit {
     decision: Decision,
-    lacking: Vec<ShardId>,
-    clients: Vec<ClientId>,
+    lacking: SmallVec<[ShardId; 4]>,
+    clients: Clients,
     since: Duration,
 }
 
@@ -105,7 +111,7 @@ impl Collector {
             early: ByShard::new(network, |_| Vec::new()),
             relayed: BTreeMap::new(),
             wary: BTreeMap::new(),
-            commits: BTreeMap::new(),
+            commits: HashMap::default(),
             held: BTreeMap::new(),
             busy: Vec::new(),
             late_at: Duration::ZERO,
@@ -124,7 +130,7 @@ impl Collector {
     /// Awaits no further commit's proofs for a client.
     pub fn release(&mut self, client: ClientId) {
         self.relayed.retain(|_, clients| {
-            clients.retain(|&it| it != client);
+            clients.retain(|it| *it != client);
             !clients.is_empty()
         });
     }
@@ -253,11 +259,11 @@ impl Collector {
         others.iter().for_each(|it| self.sources[it.index()].owe(decision.key, may_exist, now));
         let commit = self.commits.entry(decision.key).or_insert_with(|| Commit {
             decision,
-            lacking: Vec::new(),
-            clients: Vec::new(),
+            lacking: SmallVec::new(),
+            clients: Clients::new(),
             since: now,
         });
-        commit.lacking = others;
+        commit.lacking = SmallVec::from_slice(&others);
         clients.iter().for_each(|&client| enrol(&mut commit.clients, client));
     }
 
@@ -320,9 +326,10 @@ impl Collector {
             return Err(ProofError::Path);
         }
         finality.check_chain()?;
-        proofs.iter().try_for_each(|proof| proof.check(finality.header()))?;
+        DecisionProof::check_all(proofs, finality.header())?;
         let is_wary = |client| self.wary.get(client).is_some_and(|&until| now < until);
-        if proofs.iter().flat_map(|proof| &commit(proof).clients).any(is_wary) {
+        let mut clients = proofs.iter().flat_map(|proof| &commit(proof).clients);
+        if !self.wary.is_empty() && clients.any(is_wary) {
             finality.certified.verify(&self.network, shard, rng)?;
         }
         Ok(())
@@ -336,10 +343,10 @@ impl Collector {
             let Some(commit) = self.commits.get_mut(&key) else { continue };
             let Some(place) = commit.lacking.iter().position(|&it| it == shard) else { continue };
             commit.lacking.swap_remove(place);
-            commit
-                .clients
-                .iter()
-                .for_each(|&it| by_client.entry(it).or_default().push(proof.clone()));
+            for (&client, proof) in commit.clients.iter().zip(repeat_n(proof, commit.clients.len()))
+            {
+                by_client.entry(client).or_default().push(proof);
+            }
             if commit.lacking.is_empty()
                 && let Some(Commit { clients, since, .. }) = self.commits.remove(&key)
             {
@@ -377,7 +384,7 @@ impl Collector {
             return;
         }
         self.next_sweep = now + SWEEP_PERIOD;
-        let old = self.commits.extract_if(.., |_, commit| commit.since + LIFETIME <= now);
+        let old = self.commits.extract_if(|_, commit| commit.since + LIFETIME <= now);
         let keys = Vec::from_iter(old.map(|(key, _)| key));
         if !keys.is_empty() {
             self.sources.iter_mut().for_each(|source| _ = source.forget(&keys));
@@ -392,7 +399,7 @@ impl Collector {
 }
 
 /// Adds a client to those of one cooperative that get some proofs, if there is room.
-fn enrol(clients: &mut Vec<ClientId>, client: ClientId) {
+fn enrol(clients: &mut Clients, client: ClientId) {
     if clients.len() < CLIENTS_PER_COOPERATIVE && !clients.contains(&client) {
         clients.push(client);
     }
