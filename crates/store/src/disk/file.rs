@@ -1,7 +1,7 @@
 //! A real folder. Each operation is one hop to tokio's blocking pool, but for one.
 //!
 //! The log's writes are small, and the caller has nothing better to do until they are done. The hop
-//! there and back would cost more than the write, so while the disk is quick they block the caller.
+//! there and back would cost more than the write, so while the disk is [quick](super::stalls) they block the caller.
 
 use std::{
     fs::{self, File, OpenOptions, TryLockError},
@@ -9,11 +9,8 @@ use std::{
     ops::Range,
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering},
-    },
-    time::{Duration, Instant},
+    sync::Arc,
+    time::Instant,
 };
 
 use bytes::Bytes;
@@ -24,16 +21,13 @@ use rustix::{
     process::{Resource, getrlimit},
 };
 
-use super::{Disk, Io, SECTOR_BYTES, aligned_buffer, zeros::Filled};
+use super::{Disk, Io, SECTOR_BYTES, aligned_buffer, stalls::Stalls, zeros::Filled};
 use crate::StoreError;
 
 /// Ends the name of a file that [`Disk::replace`] has not finished.
 const PARTIAL: &str = ".partial";
 
-/// After a write that took longer than this, the next does not block the caller.
-const QUICK_WRITE: Duration = Duration::from_millis(10);
-
-/// Nor does one larger than this.
+/// A write larger than this never blocks the caller.
 const SMALL_WRITE_BYTES: usize = 256 << 10;
 
 /// What [`Disk::replace`] is given is kept compressed if it is more than this, as a snapshot is.
@@ -50,8 +44,8 @@ struct Folder {
     handle: File,
     /// The file that last had sectors written, kept open because the next write is likely its too.
     sector_file: Mutex<Option<(PathBuf, Arc<File>, Filled)>>,
-    /// Whether the last such write was quick.
-    is_quick: AtomicBool,
+    /// How long such writes have taken.
+    stalls: Mutex<Stalls>,
     /// The file that was last [jotted](Disk::jot) in, kept open likewise.
     jotted_file: Mutex<Option<(PathBuf, File)>>,
 }
@@ -71,7 +65,7 @@ impl FileDisk {
             path: path.to_owned(),
             handle,
             sector_file: Mutex::default(),
-            is_quick: false.into(),
+            stalls: Mutex::default(),
             jotted_file: Mutex::default(),
         };
         folder.recover().map_err(failed)?;
@@ -100,7 +94,7 @@ impl FileDisk {
         name: &str,
         write: impl FnOnce(&Folder, &Path) -> io::Result<()> + Send + 'static,
     ) -> Io<()> {
-        if !self.0.is_quick.load(Ordering::Relaxed) {
+        if !self.0.stalls.lock().is_quick() {
             return self.run("write", name, write);
         }
         let (folder, path) = (self.0.clone(), self.0.path.join(name));
@@ -144,7 +138,7 @@ impl Folder {
             if end > limit { Errno::FBIG.into() } else { error }
         })?;
         file.sync_data()?;
-        self.is_quick.store(start.elapsed() <= QUICK_WRITE, Ordering::Relaxed);
+        self.stalls.lock().note(start, Instant::now());
         Ok(())
     }
 

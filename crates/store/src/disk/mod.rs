@@ -4,6 +4,8 @@
 mod file;
 #[cfg(feature = "memory")]
 mod memory;
+#[cfg_attr(test, expect(clippy::disallowed_methods, reason = "its tests need some instant"))]
+mod stalls;
 mod zeros;
 
 use std::{ops::Range, sync::Arc};
