@@ -12,7 +12,7 @@ use tallyport_net::{Credentials, Events, Links, Rights, Setbacks, tcp};
 use tallyport_protocol::{
     AccountId, Action, Certified, CooperativeId, Digest, Few, LiveNetwork, Malformed, Network,
     Receipt, ReplicaId, Request, RequestKey, SecretKey, ShardId, Signature, SignedRequest,
-    wire::Status,
+    wire::{MoveReport, Status},
 };
 use tokio::{
     runtime::Handle,
@@ -455,6 +455,17 @@ impl Client {
         self.answered(
             exists.map(|_| (replica.shard, self.start(|core, now| core.status(now, replica)))),
         )
+    }
+
+    /// Asks one replica how far its shard is with a cooperative's copy and move, and waits two seconds at most.
+    pub async fn move_report(
+        &self,
+        replica: ReplicaId,
+        cooperative: CooperativeId,
+    ) -> Result<MoveReport, Error> {
+        self.network.replica(replica).ok_or(Error::NoSuchReplica)?;
+        let answer = self.start(|core, now| core.move_report(now, replica, cooperative));
+        self.answered(Ok((replica.shard, answer))).await
     }
 
     /// An id from before the opening is neither sent, which could pay it again, nor called unused.

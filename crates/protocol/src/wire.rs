@@ -117,6 +117,8 @@ pub enum ToReplica {
     },
     /// Asks whose clients are linked that do not speak this wire.
     OlderClients(u8),
+    /// Asks how far its shard is with copying and moving a cooperative.
+    Moving(Serial, CooperativeId),
 }
 
 impl ToReplica {
@@ -212,6 +214,8 @@ pub enum ToClient {
     NotHere(u32, Vec<RequestKey>),
     /// The answer of a cooperative's former home to a question about entries. It has no count to give.
     FormerEntries(Serial, Vec<ExtractProof>),
+    /// The answer to a [question about a move](ToReplica::Moving).
+    Moving(Serial, MoveReport),
 }
 
 impl ToClient {
@@ -226,6 +230,23 @@ impl ToClient {
         let proofs = proofs.ok_or_else(|| io::Error::other("no block has such groups"))?;
         Ok(Self::Decisions { finality, proofs })
     }
+}
+
+/// A replica's word on how far its shard is with copying and moving one cooperative. Any client may ask, so it has no count of accounts.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct MoveReport {
+    /// The epoch of the final block that the rest is of.
+    pub epoch: u32,
+    /// The share of its accounts that the source has sent.
+    pub sent_percent: u8,
+    /// Whether the source has sent all, or the destination has found that it has all.
+    pub is_copied: bool,
+    /// Whether the destination has found that its copy differs from the source's state, which takes a bug.
+    pub differs: bool,
+    /// How many tries at a move have ended without one, in this epoch's latest round.
+    pub failed_tries: u32,
+    /// Whether the cooperative has moved, and this shard has yet to hear that it has arrived.
+    pub is_awaited: bool,
 }
 
 /// Which entries are wanted.

@@ -23,6 +23,9 @@ pub struct Proposal {
     /// An encoded [`Evidence`].
     #[serde(with = "hex")]
     evidence: Vec<u8>,
+    /// The last round's amendment, if that was a move. With it, one shard's fence is proof enough.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    given_up_move: Option<Signed<Amendment>>,
     /// What is proposed.
     pub proposed: Proposed,
 }
@@ -54,9 +57,14 @@ impl Proposed {
 
 impl Proposal {
     /// A motion for this network. `fences` are needed in any round but the first.
-    pub fn new(proposed: Proposed, network: &Network, fences: Vec<CertifiedBooks>) -> Self {
-        let evidence: Evidence = (network.enactment(0), Vec::new(), fences);
-        Self { format: proposed.format_after(network), evidence: encode(&evidence), proposed }
+    pub fn new(proposed: Proposed, network: &Network, fences: Option<&Fences>) -> Self {
+        let headers = fences.map(Fences::headers).unwrap_or_default();
+        let evidence: Evidence = (network.enactment(0), Vec::new(), headers);
+        let (format, evidence) = (proposed.format_after(network), encode(&evidence));
+        let mut proposal = Self { format, evidence, given_up_move: None, proposed };
+        proposal.given_up_move = (fences.and_then(Fences::signed_move).cloned())
+            .filter(|it| it.motion.round.checked_add(1) == Some(proposal.round()));
+        proposal
     }
 
     /// Reads its file, and moves the folder's network on to the epoch that the file proves.
@@ -183,7 +191,7 @@ impl Proposal {
     fn check_round_is_open(&self, network: &Network) -> Result<()> {
         let Some(round) = self.round().checked_sub(1) else { return Ok(()) };
         let (.., headers) = self.evidence()?;
-        match Fences::among(headers, network).unproved(round).first() {
+        match Fences::among(headers, self.given_up_move.clone(), network).unproved(round).first() {
             Some(shard) => bail!("it does not prove that shard {shard} has given round {round} up"),
             None => Ok(()),
         }

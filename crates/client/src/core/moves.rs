@@ -10,9 +10,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use tallyport_protocol::{CooperativeId, ShardId};
+use tallyport_protocol::{
+    CooperativeId, ReplicaId, ShardId,
+    wire::{MoveReport, Serial},
+};
+use tokio::sync::oneshot;
 
-use super::{Core, courier::Courier};
+use super::{Answer, Core, STATUS_PATIENCE, courier::Courier, questions::Question};
 use crate::clock::Moment;
 
 impl Core {
@@ -52,6 +56,25 @@ impl Core {
             let courier = self.couriers.entry(home).or_insert_with(|| Courier::new(home));
             entrants.sort_by_key(|it| (it.place, it.submitted));
             entrants.into_iter().for_each(|it| courier.take(now, it));
+        }
+    }
+
+    pub fn move_report(
+        &mut self,
+        now: Moment,
+        replica: ReplicaId,
+        cooperative: CooperativeId,
+    ) -> Answer<MoveReport> {
+        let (reply, answer) = oneshot::channel();
+        self.ask(now, Question::Moving { replica, cooperative, reply }, now + STATUS_PATIENCE);
+        answer
+    }
+
+    pub(super) fn on_move_report(&mut self, from: ReplicaId, serial: Serial, report: MoveReport) {
+        if let Some(Question::Moving { .. }) = self.questions.awaiting(serial, from)
+            && let Some(Question::Moving { reply, .. }) = self.questions.close(serial)
+        {
+            _ = reply.send(report);
         }
     }
 

@@ -75,6 +75,7 @@ impl Liar {
             | ToReplica::Witness(_)
             | ToReplica::Shown
             | ToReplica::OlderClients(_)
+            | ToReplica::Moving(..)
             | ToReplica::Jumps(..)
             | ToReplica::Epoch(_)
             | ToReplica::Rekeys(_)

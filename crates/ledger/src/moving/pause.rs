@@ -30,6 +30,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
     Amendment, CooperativeId, Header, Message, Network, Pausing, Request, ShardId, Step, Try,
+    wire::MoveReport,
 };
 
 use crate::{Ledger, books::Books, commit::Execution, stream::Stream};
@@ -373,6 +374,24 @@ impl Execution<'_> {
 }
 
 impl Ledger {
+    /// What it tells a client of one cooperative's copy and move.
+    pub fn report_move(&self, id: CooperativeId) -> MoveReport {
+        let (pauses, copy) = (&self.books.added.pauses, self.copy_progress(id));
+        let slot = self.network.slot(self.header.shard, id);
+        let accounts = slot.map(|it| u64::from(self.accounts.summaries()[it].account_count));
+        let sent =
+            copy.zip(accounts).and_then(|(it, all)| (100 * it.copied_accounts).checked_div(all));
+        let has_ended = u32::from(pauses.pause.is_none());
+        MoveReport {
+            epoch: self.header.epoch(),
+            sent_percent: sent.unwrap_or(0).min(100) as u8,
+            is_copied: copy.is_some_and(|it| it.is_complete),
+            differs: copy.is_some_and(|it| it.differs),
+            failed_tries: pauses.latest.map_or(0, |it| it.failures.saturating_add(has_ended)),
+            is_awaited: pauses.awaits(id),
+        }
+    }
+
     /// How far this shard has got with a move.
     pub fn move_progress(&self) -> MoveProgress {
         let Pauses { latest, pause, awaited, .. } = &self.books.added.pauses;

@@ -72,6 +72,10 @@ impl Node {
                 let cooperatives = older.cooperatives.into_iter().collect();
                 self.post.to_client(client, &ToClient::OlderClients(cooperatives, older.auditor));
             }
+            ToReplica::Moving(serial, cooperative) => {
+                let report = self.chain.ledger().report_move(cooperative);
+                self.post.to_client(client, &ToClient::Moving(serial, report));
+            }
             ToReplica::Shown => {
                 if let Some(shown) = self.sync.latest_shown() {
                     self.post.to_client(client, &ToClient::Shown(shown.clone().into()));

@@ -177,7 +177,7 @@ async fn propose_change(session: &Session, wish: &Wish, file: &Path) -> Result<A
 fn draft(session: &Session, round: Round, changes: Vec<Change>) -> Result<Proposal> {
     let network = session.network();
     let signed = Signed::by_nobody(Amendment::after(network, round.number, changes));
-    let proposal = Proposal::new(Proposed::Amendment(signed), network, round.fences);
+    let proposal = Proposal::new(Proposed::Amendment(signed), network, Some(&round.fences));
     if let (Some(shard), None) = (round.unfinished.first(), proposal.keys_for_every_shard(network))
     {
         bail!(
@@ -205,8 +205,11 @@ async fn give_up(session: &Session, without: &[u16], file: Option<&Path>) -> Res
     let round = Round::ask(session).await?;
     let fence =
         Fence { without, ..Amendment::after(session.network(), round.number, Vec::new()).fence() };
-    let proposal =
-        Proposal::new(Proposed::Fence(Signed::by_nobody(fence)), session.network(), round.fences);
+    let proposal = Proposal::new(
+        Proposed::Fence(Signed::by_nobody(fence)),
+        session.network(),
+        Some(&round.fences),
+    );
     proposal.check(session.network()).context("the give-up is refused")?;
     let Some(file) = file else { return enact(session, proposal).await };
     ensure!(!file.exists(), "{} exists already", file.display());

@@ -28,7 +28,7 @@ const PAUSE: Duration = Duration::from_millis(50);
 pub struct Round {
     pub number: u32,
     /// The shards' proof that the round before has been given up. The first round needs none.
-    pub fences: Vec<CertifiedBooks>,
+    pub fences: Fences,
     /// If some shard has fenced this round too, those that are not proved to have.
     pub unfinished: Vec<ShardId>,
     /// Whether any shard has answered.
@@ -52,11 +52,11 @@ impl Round {
         let last = fences.last_round();
         let unfinished = last.map(|it| fences.unproved(it)).unwrap_or_default();
         let number = last.map_or(0, |it| it.saturating_add(unfinished.is_empty().into()));
-        Ok(Self { number, fences: fences.headers(), unfinished, is_heard })
+        Ok(Self { number, fences, unfinished, is_heard })
     }
 }
 
-fn keep_fences(session: &Session, tips: Vec<CertifiedBooks>) -> Fences<'_> {
+fn keep_fences(session: &Session, tips: Vec<CertifiedBooks>) -> Fences {
     let fences = Fences::known(&session.folder, tips);
     fences.keep(&session.folder).unwrap_or_else(warn);
     fences
@@ -152,7 +152,16 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
         "submitting needs a cooperative's key or the auditor's, and one that the amendment does not replace",
     )?;
     let client = session.connect(key)?;
-    let fence = if let Step::Fence(signed) = &step { Some(&signed.motion) } else { None };
+    let (fence, source) = match &step {
+        Step::Amendment { signed, .. } => {
+            Fences::keep_move(&session.folder, signed)?;
+            (None, before.source_of(&signed.motion))
+        }
+        Step::Fence(signed) => (Some(&signed.motion), None),
+        Step::Rekey(_) => (None, None),
+    };
+    let fences = Fences::known(&session.folder, Vec::new());
+    let needs_all = fence.is_some_and(|it| it.without.is_empty() && !fences.is_of_a_move(it.round));
     let shows_it = |tip: &CertifiedBooks| {
         tip.certified.header.epoch() > before.epoch() || fence.is_some_and(|it| it.is_shown_by(tip))
     };
@@ -167,7 +176,12 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
             Some(tip) if shows_it(&tip) => break tip,
             // A fence that has lost its race could keep a shard from following the winner.
             _ if fence.is_some() && session.network().epoch() > before.epoch() => {}
-            tip => client.offer_step(shard, tip.and_then(missed).as_ref().unwrap_or(&step)),
+            tip => match tip.and_then(missed) {
+                Some(missed) => client.offer_step(shard, &missed),
+                // The others take a move from its source.
+                None if source.is_some_and(|it| it != shard) => {}
+                None => client.offer_step(shard, &step),
+            },
         }
         sleep(PAUSE).await;
     };
@@ -178,9 +192,7 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
     };
     let needed = Vec::from_iter(before.shards().filter(|&it| !is_lost(it)));
     // Half a give-up would bar the round's amendment and open no other round, until every shard is back.
-    if fence.is_some_and(|it| it.without.is_empty())
-        && let Some(shard) = first_silent(session, &client, &needed).await
-    {
+    if needs_all && let Some(shard) = first_silent(session, &client, &needed).await {
         let doubt = format!(
             "shard {shard} makes no blocks, and a give-up needs every shard, so it was not submitted now"
         );
@@ -191,7 +203,9 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
         .map(async |it| timeout(session.timeout, insist(it)).await.map_err(|_| it));
     let shown = join_all(waits).await;
     let lagging = Vec::from_iter(shown.iter().filter_map(|it| it.as_ref().err().copied()));
-    keep_fences(session, shown.into_iter().flatten().collect());
+    let fences = keep_fences(session, shown.into_iter().flatten().collect());
+    let is_given_up = fence
+        .is_some_and(|it| fences.is_of_a_move(it.round) && fences.unproved(it.round).is_empty());
     settle(session).unwrap_or_else(warn);
 
     let enacted = session.network().at(before.epoch() + 1).ok();
@@ -204,9 +218,9 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
             words::of_enacted(Verdict::Negative, "Overtaken", network, session.network().epoch())
                 .paragraph("That amendment came first, so this proposal changes nothing.")
         }
-        None if lagging.is_empty() => {
+        None if lagging.is_empty() || is_given_up => {
             let word = keyword(Verdict::Success, "Given up");
-            let text = match fence.is_some_and(|it| it.without.is_empty()) {
+            let text = match lagging.is_empty() && fence.is_some_and(|it| it.without.is_empty()) {
                 true => {
                     format!("{word}  Every shard has fenced the round, so the next one is open.")
                 }
