@@ -179,15 +179,15 @@ impl Client {
         self.shared.with_core(|core, now| core.lull(now))
     }
 
-    /// Blocks the thread until the [lull](Self::lull) is over or a replica has sent something. Call it
+    /// Blocks the thread for up to a [lull](Self::lull), or until a replica has sent something. Call it
     /// only on the one thread that runs the client, when that has nothing else to do. It needs
     /// [`Config::coalesces_wakeups`].
     pub fn coalesce_wakeups(&self) {
         if let Some(coalescer) = &self.coalescer
             && !self.keeping.as_ref().is_some_and(|it| it.is_awaited())
-            && let Some(lull) = self.lull()
+            && let Some(nap) = self.shared.with_core(|core, now| core.nap(now))
         {
-            coalescer.wait_for(lull);
+            coalescer.wait_for(nap);
         }
     }
 

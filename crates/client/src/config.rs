@@ -29,6 +29,9 @@ pub struct Config {
     pub stands_witness: bool,
     /// Whether [`Client::coalesce_wakeups`](crate::Client::coalesce_wakeups) has any effect. It takes a second file for each link.
     pub coalesces_wakeups: bool,
+    /// With up to this many calls open, the client is *quiet*. Only then does it coalesce its wake-ups, or on one site
+    /// keep its frames for the moment before a block. A busy thread would often miss that moment.
+    pub quiet_calls: usize,
 }
 
 impl Config {
@@ -51,6 +54,7 @@ impl Default for Config {
             keeper: None,
             stands_witness: false,
             coalesces_wakeups: false,
+            quiet_calls: 256,
         }
     }
 }

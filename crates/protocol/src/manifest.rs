@@ -236,6 +236,9 @@ const SEND_AHEAD_MS: u32 = 5;
 /// What a gateway is allowed for waking, and for reading and signing one block's requests.
 const READ_AHEAD_MS: u32 = 3;
 
+/// On one site, those two margins would take too much of a shorter interval.
+const COALESCING_MS: u32 = 30;
+
 /// What a block is allowed for execution, for its writes to disk, and for the errors of clocks.
 const WORK_MS: u32 = 20;
 
@@ -249,8 +252,8 @@ impl Timing {
     /// Timing for `shards` shards that share one machine. A block's fixed cost grows with the
     /// number of shards that it hears from, so a larger network cuts blocks less often.
     pub fn local(shards: u16) -> Self {
-        Self {
-            block_interval_ms: (u32::from(shards) * 3 / 2).clamp(15, 200),
+        let timing = Self {
+            block_interval_ms: 0,
             heartbeat_ms: Self::HEARTBEAT_MS,
             leader_timeout_ms: 250,
             clock_tolerance_ms: 2_500,
@@ -258,11 +261,19 @@ impl Timing {
             round_trip_ms: 0,
             voting: Voting::ThroughLeader,
             in_step: false,
-            // With 5 and 3, quiet gateways take a third less CPU where blocks are 60 ms apart. They are off because p99 grows
-            // by 3 to 20 ms. Turn them on where gateways lack CPU. See journal/two-passes-a-block.md.
             send_ahead_ms: 0,
             read_ahead_ms: 0,
-        }
+        };
+        timing.with_block_interval((u32::from(shards) * 3 / 2).clamp(15, 200))
+    }
+
+    /// The same with another interval. Quiet gateways coalesce their wake-ups if that is long enough to be worth it.
+    #[must_use]
+    pub fn with_block_interval(self, block_interval_ms: u32) -> Self {
+        let coalesces = self.round_trip_ms >= DISTANT_MS || block_interval_ms >= COALESCING_MS;
+        let [send_ahead_ms, read_ahead_ms] =
+            if coalesces { [SEND_AHEAD_MS, READ_AHEAD_MS] } else { [0, 0] };
+        Self { block_interval_ms, send_ahead_ms, read_ahead_ms, ..self }
     }
 
     /// Timing for replicas that are up to `round_trip_ms` apart.
@@ -280,17 +291,15 @@ impl Timing {
         let block_interval_ms = local.block_interval_ms.max(2 * round_trip_ms + work_ms);
         let heartbeat_ms = local.heartbeat_ms.max(block_interval_ms);
         let slack_ms = local.leader_timeout_ms - local.heartbeat_ms + round_trip_ms;
-        Self {
-            block_interval_ms,
+        let timing = Self {
             heartbeat_ms,
             leader_timeout_ms: heartbeat_ms + slack_ms,
             round_trip_ms,
             voting: if is_distant { Voting::Broadcast } else { Voting::ThroughLeader },
             in_step: is_distant,
-            send_ahead_ms: if round_trip_ms < DISTANT_MS { 0 } else { SEND_AHEAD_MS },
-            read_ahead_ms: if is_distant { READ_AHEAD_MS } else { 0 },
             ..local
-        }
+        };
+        timing.with_block_interval(block_interval_ms)
     }
 
     /// How long a message takes to cross the network.

@@ -76,11 +76,10 @@ impl Pacing {
         let round_trip_ms = within("round_trip_ms", self.round_trip_ms, 0..=400)?;
         let timeouts = heartbeat_ms + round_trip_ms + 20..=2_000;
         *timing = Timing {
-            block_interval_ms,
             heartbeat_ms,
             leader_timeout_ms: within("leader_timeout_ms", self.leader_timeout_ms, timeouts)?,
             clock_tolerance_ms: timing.clock_tolerance_ms,
-            ..Timing::for_round_trip(1, round_trip_ms as u16)
+            ..Timing::for_round_trip(1, round_trip_ms as u16).with_block_interval(block_interval_ms)
         };
         Ok(())
     }

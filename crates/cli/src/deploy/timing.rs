@@ -38,13 +38,14 @@ fn nearest_accepted(shards: u16, timing: &Timing) -> Timing {
     let usual = Timing::for_round_trip(shards, round_trip_ms);
     let quickest = Timing::for_round_trip(shards.min(MANY_SHARDS), round_trip_ms);
     let furthest = Timing::for_round_trip(shards, MAX_ROUND_TRIP_MS);
+    let least_ahead_ms = if usual.in_step { usual.send_ahead_ms } else { 0 };
     Timing {
         block_interval_ms: (timing.block_interval_ms)
             .clamp(quickest.block_interval_ms, usual.heartbeat_ms),
         leader_timeout_ms: (timing.leader_timeout_ms)
             .clamp(usual.leader_timeout_ms, furthest.leader_timeout_ms),
         least_legs_per_s: timing.least_legs_per_s,
-        send_ahead_ms: timing.send_ahead_ms.clamp(usual.send_ahead_ms, furthest.send_ahead_ms),
+        send_ahead_ms: timing.send_ahead_ms.clamp(least_ahead_ms, furthest.send_ahead_ms),
         read_ahead_ms: timing.read_ahead_ms.min(furthest.read_ahead_ms),
         ..usual
     }

@@ -53,7 +53,7 @@ impl Signer {
     }
 
     /// Those that it signs for.
-    pub fn cooperatives(&self) -> impl Iterator<Item = &CooperativeId> {
+    pub fn cooperatives(&self) -> impl ExactSizeIterator<Item = &CooperativeId> {
         self.credentials.cooperatives.keys()
     }
 

@@ -26,7 +26,7 @@ use super::{
 };
 use crate::{Error, answers::Evidence, clock::Moment};
 
-/// The most lookups by id at one time.
+/// The most lookups by id at one time, for each cooperative.
 const MAX_LOOKUPS: usize = 65_536;
 
 /// From so many on, those of old ids are [spread](Routes::reader_of) over the replicas.
@@ -94,13 +94,17 @@ impl Waits {
         Window::sure_size(self.window_size).saturating_sub(self.waits.len() - self.lookups)
     }
 
-    pub fn has_room_for_a_lookup(&self) -> bool {
-        self.lookups < MAX_LOOKUPS
+    pub fn has_room_for_a_lookup(&self, cooperatives: usize) -> bool {
+        self.lookups < MAX_LOOKUPS * cooperatives.max(1)
     }
 
     /// Whether so many lookups are open that one replica should not have them all.
     pub fn has_many_lookups(&self) -> bool {
         self.lookups >= MANY_LOOKUPS
+    }
+
+    pub fn len(&self) -> usize {
+        self.waits.len()
     }
 
     pub fn is_empty(&self) -> bool {

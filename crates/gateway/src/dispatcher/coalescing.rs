@@ -1,24 +1,17 @@
 //! Wake-up coalescing: leaving new calls unread, and then reading them together.
 //!
 //! A transfer leaves in the next frame for home, however early it is read. Waking for it costs more
-//! than reading it, and the code that reads it is cold each time. So between frames a busy gateway
+//! than reading it, and the code that reads it is cold each time. So between frames a [quiet](tallyport_client::Config::quiet_calls) gateway
 //! wakes only for replicas. It reads its callers then, and once more just before the frame leaves.
 //!
 //! That delays no plain transfer. Any other call may wait, for less than one block.
 
-use std::{
-    ops::RangeInclusive,
-    sync::{
-        Weak,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
+use std::sync::{
+    Weak,
+    atomic::{AtomicUsize, Ordering::Relaxed},
 };
 
 use super::Dispatcher;
-
-/// With fewer open requests there is little to save. With more, reading those of a whole block could
-/// take so long that they miss their frame.
-const OPEN_REQUESTS: RangeInclusive<usize> = 2..=64;
 
 /// Counts the requests that wait for a caller or for the disk, and so forbid coalescing.
 #[derive(Default)]
@@ -42,15 +35,8 @@ impl Drop for Vigil<'_> {
 
 /// Blocks the thread that these share, with their client, for as long as that delays no transfer.
 pub fn coalesce_wakeups(dispatchers: &[Weak<Dispatcher>]) {
-    let (mut open, mut last) = (0, None);
-    for dispatcher in dispatchers.iter().filter_map(Weak::upgrade) {
-        if dispatcher.vigils.0.load(Relaxed) > 0 {
-            return;
-        }
-        open += dispatcher.cases().open_count();
-        last = Some(dispatcher);
-    }
-    if let Some(dispatcher) = last.filter(|_| OPEN_REQUESTS.contains(&open)) {
-        dispatcher.client.coalesce_wakeups();
+    let mut all = dispatchers.iter().filter_map(Weak::upgrade);
+    if all.clone().all(|it| it.vigils.0.load(Relaxed) == 0) {
+        all.next().into_iter().for_each(|first| first.client.coalesce_wakeups());
     }
 }

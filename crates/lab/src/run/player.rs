@@ -44,7 +44,8 @@ impl Player {
         all: Credentials,
         config: &Config,
     ) -> Result<Self> {
-        let mut clients = BTreeMap::new();
+        // Its clients share a busy thread.
+        let (config, mut clients) = (Config { quiet_calls: 0, ..config.clone() }, BTreeMap::new());
         let homes = own.rights().homes(network).into_iter().map(Some);
         for home in homes.chain(own.auditor.as_ref().map(|_| None)) {
             let mut keys = own.clone();

@@ -48,10 +48,11 @@ pub struct Pace {
 impl Pace {
     pub(super) fn applied_to(self, timing: &Timing) -> Timing {
         Timing {
-            block_interval_ms: self.block_interval_ms.unwrap_or(timing.block_interval_ms),
             heartbeat_ms: self.heartbeat_ms.unwrap_or(timing.heartbeat_ms),
             leader_timeout_ms: self.leader_timeout_ms.unwrap_or(timing.leader_timeout_ms),
-            ..timing.clone()
+            ..timing
+                .clone()
+                .with_block_interval(self.block_interval_ms.unwrap_or(timing.block_interval_ms))
         }
     }
 }

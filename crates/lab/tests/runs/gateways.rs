@@ -60,7 +60,7 @@ fn a_workload_goes_through_gateways_and_their_receipts_and_feeds_are_checked() {
 
 #[test]
 fn gateways_that_coalesce_wakeups_answer_every_call() {
-    let coalescing = "--block-interval-ms 60 --set send_ahead_ms=5 --set read_ahead_ms=3";
+    let coalescing = "--block-interval-ms 60";
     let load = "--workload clearing --rate 150 --seconds 3 --follow-feeds";
     let (report, _) = Bench::new().clean_run(&format!("{SMALL} {load} {coalescing}"));
     assert!(committed_share(&report) > 0.95, "{report}");

@@ -76,6 +76,11 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
     let folder = NetworkFolder::open(&args.dir)?;
     let ids = Vec::from_iter(args.cooperatives.into_iter().map(CooperativeId));
     ensure!(BTreeSet::from_iter(&ids).len() == ids.len(), "--as names a cooperative twice");
+    #[cfg(target_os = "linux")]
+    if ids.len() > 1 {
+        // Each cooperative's stores have threads, and each thread's heap would fill a huge page.
+        _ = rustix::thread::disable_transparent_huge_pages(true);
+    }
     let keys = keys(&folder, &ids)?.into_iter();
     let settings = keys
         .map(|key| settings(&folder, key, args.cached_entries, args.max_disk_gib, args.max_pending))
