@@ -5,7 +5,8 @@
 //! | One cannot | Because |
 //! |---|---|
 //! | See or spend another's | Its gateway has a client that [acts only for it](Client::only_for) |
-//! | Use up another's room | Each has its own window, line, places for calls, and stores |
+//! | Use up another's room | Each has its own window, places for calls, and stores |
+//! | Get another refused | Each has its own [line](crate::dispatcher::line), which refuses nothing while its calls are few |
 //! | Take the thread from another | Once the thread is [pressed](Press), each has its calls served by [workers](crate::threads) of its own |
 //!
 //! A cooperative that moves to another shard stays in its pool, whose client then has two homes.

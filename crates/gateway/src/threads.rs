@@ -116,6 +116,7 @@ impl Threads {
     pub fn begin(self: &Arc<Self>, calls: usize) -> UnderWay {
         let (now, mut crowd) = (Instant::now(), self.crowd.lock());
         crowd.calls += calls;
+        self.excuse_if_few(crowd.calls);
         let least = usize::from(self.press.as_ref().is_some_and(|it| it.is_pressed(now)));
         let needed = (crowd.calls / CALLS_PER_WORKER).clamp(least, self.workers.len());
         if needed >= crowd.workers || crowd.needed_at + LINGER <= now {
@@ -161,6 +162,13 @@ impl Threads {
         self.panicked.notified().await;
     }
 
+    /// A cooperative that needs no worker is not why a shared thread is behind.
+    fn excuse_if_few(&self, calls: usize) {
+        if let Some(dispatcher) = self.dispatcher.as_ref().filter(|_| self.press.is_some()) {
+            dispatcher.excuse(calls < CALLS_PER_WORKER);
+        }
+    }
+
     fn start_worker(&self, lane: LaneId) -> Option<Handle> {
         let worker = start("worker", &self.own)?;
         if let Some(dispatcher) = &self.dispatcher {
@@ -185,7 +193,9 @@ impl UnderWay {
 
 impl Drop for UnderWay {
     fn drop(&mut self) {
-        self.threads.crowd.lock().calls -= self.calls;
+        let mut crowd = self.threads.crowd.lock();
+        crowd.calls -= self.calls;
+        self.threads.excuse_if_few(crowd.calls);
     }
 }
 

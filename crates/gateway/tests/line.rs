@@ -1,6 +1,6 @@
 //! The line refuses what has waited for the CPU, and nothing else.
 
-use std::{pin::pin, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures::{future::join_all, poll};
 use tallyport_client::TokioClock;
@@ -52,6 +52,18 @@ async fn a_call_whose_turn_comes_too_late_is_refused() {
     advance(millis(1_000)).await;
     tokio::spawn(moving);
     assert_eq!(call.await, Err(Behind));
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_that_are_excused_wait_for_as_long_as_it_takes() {
+    let ((line, moving), clock) = (Line::open(), TokioClock::default());
+    let line = line.excused_by(Arc::new(true.into()));
+    let [mut first, mut second] = [(); 2].map(|()| Box::pin(line.pass(&clock)));
+    assert!(poll!(&mut first).is_pending());
+    advance(millis(1_000)).await;
+    assert!(poll!(&mut second).is_pending());
+    tokio::spawn(moving);
+    assert_eq!([first.await, second.await], [Ok(()), Ok(())]);
 }
 
 #[tokio::test(start_paused = true)]

@@ -215,6 +215,11 @@ impl Courier {
         self.resting.keys().next().copied().into_iter().chain(self.next_departure).min()
     }
 
+    /// Whether requests have lately shared a frame.
+    pub fn is_crowded(&self, now: Moment) -> bool {
+        now < self.crowded_until
+    }
+
     /// When the next timed departure would leave.
     pub fn next_slot(&self, now: Moment, routes: &Routes) -> Option<Moment> {
         self.timed(now, routes).next().map(|it| it.at)
@@ -350,7 +355,7 @@ impl Courier {
             has_entrants || wanted_from(it.to).is_some_and(|from| from <= it.at.max(now))
         };
         if let Some(timed) = self.timed(now, routes).find(is_wanted) {
-            let is_alone = self.riding.is_empty() && self.crowded_until <= now;
+            let is_alone = self.riding.is_empty() && !self.is_crowded(now);
             let is_early = now < timed.at && has_entrants && (self.is_urgent || is_alone);
             return Some(if is_early {
                 Departure { at: now, due_ms: None, ..timed }

@@ -31,6 +31,8 @@ use crate::{
 /// How long a download waits for a receipt that is on its way.
 const RECEIPT_WAIT: Duration = Duration::from_secs(5);
 
+const ANSWER_BYTES: usize = 640;
+
 pub const REPLAYED: &str = "idempotent-replayed";
 
 enum Found {
@@ -254,5 +256,15 @@ pub fn report(request: Request) -> Response {
     }
     let is_committed = request.status == Status::Committed;
     let status = if is_committed { StatusCode::OK } else { StatusCode::ACCEPTED };
-    (status, location, Json(request)).into_response()
+    // With room for a usual answer, which would otherwise be copied as it grows.
+    let mut body = Vec::with_capacity(ANSWER_BYTES);
+    serde_json::to_writer(&mut body, &request).expect("it has only what JSON can carry");
+    let mut response = Response::new(body.into());
+    *response.status_mut() = status;
+    let [(_, location)] = location;
+    response.headers_mut().extend([
+        (CONTENT_TYPE, HeaderValue::from_static("application/json")),
+        (LOCATION, location.try_into().expect("it is percent-encoded")),
+    ]);
+    response
 }

@@ -82,7 +82,8 @@ impl Dispatcher {
         tokio::select! {
             biased;
             output = future => Some(output),
-            () = self.clock.sleep_until(time) => None,
+            // Most steps are ready at once, and need no timer.
+            () = async { self.clock.sleep_until(time).await } => None,
         }
     }
 

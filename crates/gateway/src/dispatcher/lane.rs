@@ -8,7 +8,10 @@
 
 use std::{
     cell::Cell,
-    sync::{Arc, OnceLock},
+    sync::{
+        Arc, OnceLock,
+        atomic::{AtomicBool, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -38,7 +41,10 @@ thread_local! {
 pub struct LaneId(usize);
 
 #[derive(Default)]
-pub struct Lanes([OnceLock<Lane>; 1 + LaneId::WORKERS]);
+pub struct Lanes {
+    all: [OnceLock<Lane>; 1 + LaneId::WORKERS],
+    is_excused: Arc<AtomicBool>,
+}
 
 pub struct Lane {
     pub line: Line,
@@ -64,7 +70,7 @@ impl LaneId {
 
 impl Lanes {
     pub fn get(&self, lane: LaneId) -> &Lane {
-        self.0[lane.0].get().or(self.0[0].get()).expect("a dispatcher opens its own lane")
+        self.all[lane.0].get().or(self.all[0].get()).expect("a dispatcher opens its own lane")
     }
 
     /// Waits for a turn on this thread, unless it or the gateway's own is behind.
@@ -81,10 +87,16 @@ impl Lanes {
 }
 
 impl Dispatcher {
+    /// Says whether its lines are [excused](Line::excused_by).
+    pub(crate) fn excuse(&self, is_excused: bool) {
+        self.lanes.is_excused.store(is_excused, Relaxed);
+    }
+
     /// Opens a lane, which belongs to whichever thread runs the future.
     pub(crate) fn open_lane(self: &Arc<Self>, lane: LaneId) -> impl Future<Output = ()> + use<> {
         let ((line, moving), (to_pursue, cases)) = (Line::open(), mpsc::unbounded());
-        assert!(self.lanes.0[lane.0].set(Lane { line, to_pursue }).is_ok(), "a lane opens once");
+        let line = line.excused_by(self.lanes.is_excused.clone());
+        assert!(self.lanes.all[lane.0].set(Lane { line, to_pursue }).is_ok(), "a lane opens once");
         let dispatcher = self.clone();
         async move {
             CURRENT.set(lane);

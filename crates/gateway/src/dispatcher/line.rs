@@ -13,6 +13,8 @@
 //! [`TOO_LATE`] is refused as well. That wait is two rounds at least, and an accepted transfer takes
 //! ten more, which leaves the network 7 s of the 10 that it promises.
 //!
+//! A thread that cooperatives share may be slow through another's fault. So one with few calls is [excused](Line::excused_by), and only waits.
+//!
 //! Refusing takes CPU too, and must not lengthen the rounds of the calls that have been taken. So one
 //! round answers only [`REFUSALS`] refused calls. The others stand in the line too, so nothing new is
 //! taken while they have long to wait.
@@ -21,7 +23,7 @@ use std::{
     collections::BTreeSet,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::Duration,
 };
@@ -56,6 +58,7 @@ pub struct Line {
     turns: mpsc::UnboundedSender<oneshot::Sender<()>>,
     left_over: Arc<AtomicUsize>,
     refusals: Semaphore,
+    is_excused: Arc<AtomicBool>,
 }
 
 /// The gateway has too little CPU for the call.
@@ -75,6 +78,7 @@ impl Line {
             turns,
             left_over: left_over.clone(),
             refusals: Semaphore::new(REFUSALS),
+            is_excused: Arc::default(),
         };
         let moving = async move {
             let mut rounds = waiting.ready_chunks(TURNS);
@@ -90,6 +94,12 @@ impl Line {
         (line, moving)
     }
 
+    /// The same line, which refuses nothing while this is set.
+    #[must_use]
+    pub fn excused_by(self, is_excused: Arc<AtomicBool>) -> Self {
+        Self { is_excused, ..self }
+    }
+
     /// Waits for a turn, unless the gateway is behind.
     pub async fn pass(&self, clock: &dyn Clock) -> Result<(), Behind> {
         let joined = clock.elapsed();
@@ -101,7 +111,8 @@ impl Line {
         }
         let _waiting = self.stand(joined);
         self.turn().await;
-        if clock.elapsed() < joined + TOO_LATE { Ok(()) } else { Err(Behind) }
+        let is_in_time = clock.elapsed() < joined + TOO_LATE;
+        if is_in_time || self.is_excused.load(Relaxed) { Ok(()) } else { Err(Behind) }
     }
 
     /// The same for a call on a thread that makes no payments. Its wait may be that thread's fault, so
@@ -124,7 +135,8 @@ impl Line {
 
     /// Whether a call that came `now` would be refused without a turn.
     pub fn is_behind(&self, now: Duration) -> bool {
-        self.tickets.lock().0.first().is_some_and(|&(oldest, _)| oldest + BEHIND <= now)
+        !self.is_excused.load(Relaxed)
+            && self.tickets.lock().0.first().is_some_and(|&(oldest, _)| oldest + BEHIND <= now)
     }
 
     /// Waits until a call that did not pass may be answered.
