@@ -24,6 +24,8 @@ pub struct Latency {
     pub failed: usize,
     /// The median.
     pub p50: Option<f64>,
+    /// The 98th.
+    pub p98: Option<f64>,
     /// The 99th.
     pub p99: Option<f64>,
     /// The 99.9th.
@@ -104,9 +106,18 @@ impl Waits {
     pub fn latency(mut self) -> Latency {
         self.waits_us.par_sort_unstable();
         let in_ms = |us: Option<u64>| us.filter(|&us| us != NEVER).map(|us| us as f64 / 1e3);
-        let [p50, p99, p999] = [500, 990, 999].map(|p| in_ms(percentile(&self.waits_us, p)));
+        let [p50, p98, p99, p999] =
+            [500, 980, 990, 999].map(|p| in_ms(percentile(&self.waits_us, p)));
         let failed = self.waits_us.len() - self.waits_us.partition_point(|&us| us != NEVER);
-        Latency { count: self.waits_us.len(), failed, p50, p99, p999, max: in_ms(self.longest_us) }
+        Latency {
+            count: self.waits_us.len(),
+            failed,
+            p50,
+            p98,
+            p99,
+            p999,
+            max: in_ms(self.longest_us),
+        }
     }
 }
 

@@ -149,9 +149,9 @@ impl fmt::Display for Service {
         if let Latency { count: 1.., p50, p99, .. } = self.cross_shard_latency_ms {
             writeln!(f, "cross-shard p50 {}, p99 {}", Milliseconds(p50), Milliseconds(p99))?;
         }
-        let Latency { p50, p99, p999, max, .. } = self.latency_ms;
-        let [p50, p99, p999, max] = [p50, p99, p999, max].map(Milliseconds);
-        write!(f, "latency     p50 {p50}, p99 {p99}, p99.9 {p999}, max {max}")
+        let Latency { p50, p98, p99, p999, max, .. } = self.latency_ms;
+        let [p50, p98, p99, p999, max] = [p50, p98, p99, p999, max].map(Milliseconds);
+        write!(f, "latency     p50 {p50}, p98 {p98}, p99 {p99}, p99.9 {p999}, max {max}")
     }
 }
 

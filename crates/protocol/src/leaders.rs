@@ -13,9 +13,6 @@ use borsh::BorshSerialize;
 
 use crate::{Header, REPLICAS, ShardId, Timing, term};
 
-/// A leader that has wasted its turns sits others out, but gets one in so many rotations.
-pub const MAX_BENCHED_ROTATIONS: u64 = 128;
-
 /// The index of the replica that leads `view`.
 pub fn leader(shard: ShardId, view: u64) -> u8 {
     let count = REPLICAS as u64;

@@ -80,7 +80,7 @@ impl Memory {
     }
 }
 
-/// Whether a [sparing](super::Plot::sparing) liar may tell this lie in this view. Three good turns make up for a wasted one.
+/// Whether a [sparing](super::Plot::sparing) liar may tell this lie in this view.
 fn is_due(lie: Lie, view: u64) -> bool {
     match view / REPLICAS as u64 % 10 {
         4 => lie == Lie::TimeLeap,
@@ -109,7 +109,7 @@ impl Proposer for LyingProposer {
         match liar.turn(view).lie {
             Some(Lie::Dawdle) if is_sparing => liar.tolerated_delay(),
             Some(Lie::Dawdle) => timeout * 4 / 5,
-            _ => liar.procrastinate(view),
+            _ => liar.procrastinate(view).max(liar.unnoticed_delay()),
         }
     }
 
@@ -122,6 +122,7 @@ impl Proposer for LyingProposer {
         }
         liar.rig(plan);
         liar.weight_down(plan);
+        liar.shave(plan);
         liar.leader.proofs = plan.proofs.clone();
     }
 }

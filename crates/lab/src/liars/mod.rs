@@ -24,6 +24,7 @@
 //! | `noise` | Garbage, to anyone |
 //! | `colluder` | Whatever the strategy in force calls for, which `plot` decides |
 //! | `campaign` | The same, for the strategies that aim at the pacemaker |
+//! | `sly` | The same, for those that aim at the bench and at early proposals |
 
 mod amender;
 mod campaign;
@@ -37,6 +38,7 @@ mod noise;
 mod outcomes;
 mod planner;
 mod plot;
+mod sly;
 mod strategy;
 mod tagger;
 mod voter;
@@ -264,6 +266,7 @@ impl Liar {
                 let mut message = decode(frame).expect("the replica encoded it");
                 let fate = self
                     .manoeuvre(to, &mut message)
+                    .or_else(|| self.sneak(to, &message))
                     .unwrap_or_else(|| self.intercept(to, &mut message));
                 self.dispatch(fate, |liar| liar.speak_to_replica(to, message));
             }

@@ -41,7 +41,7 @@ pub struct Plot {
     /// The peers that collude with it
     #[arg(long, value_name = "INDEX,...", value_delimiter = ',')]
     pub accomplices: Vec<u8>,
-    /// Waste only one turn in five on a date that is refused and none by dawdling, and so stay off the bench
+    /// Waste only one turn in five on a date that is refused and none by dawdling
     #[arg(long)]
     pub sparing: bool,
 }

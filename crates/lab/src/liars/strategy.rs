@@ -52,12 +52,25 @@ pub enum Strategy {
     Smear,
     /// Stall, and never admit to being out of time, so that a view ends only when every correct replica agrees.
     HoldOut,
+    /// Lead as late, and with as little of the work, as never counts against a leader.
+    Skim,
+    /// Lead well, but backdate the block and keep it from the next leader who is not benched, so that that one seems late.
+    Frame,
+    /// Show their blocks to three, and vote for them only as those views end. A block may then be both notarized
+    /// and nullified, which splits the votes between the next leader's early block and its second.
+    Split,
 }
 
 impl Strategy {
     /// Those that do their harm within seconds.
     pub fn brief() -> Vec<Self> {
-        Self::value_variants().iter().copied().filter(|it| !Self::lasting().contains(it)).collect()
+        let others = [Self::lasting(), Self::sly()].concat();
+        Self::value_variants().iter().copied().filter(|it| !others.contains(it)).collect()
+    }
+
+    /// Those that aim at the bench and at early proposals. They are played only by name.
+    pub fn sly() -> Vec<Self> {
+        vec![Self::Skim, Self::Frame, Self::Split]
     }
 
     /// Those that must be kept up for long, and through a correct replica's absence.

@@ -125,7 +125,7 @@ fn latencies(service: &Service, more: Markup) -> Markup {
     html! {
         h2 { "Latency in ms" }
         table {
-            tr { @for heading in ["", "count", "failed", "p50", "p99", "p99.9", "max"] { th { (heading) } } }
+            tr { @for heading in ["", "count", "failed", "p50", "p98", "p99", "p99.9", "max"] { th { (heading) } } }
             (row("All transfers", &service.latency_ms))
             @for (shards, latency) in &service.latency_ms_by_shards {
                 (row(&format!("Shards touched: {shards}"), latency))
@@ -140,13 +140,13 @@ fn latencies(service: &Service, more: Markup) -> Markup {
     }
 }
 
-fn row(name: &str, &Latency { count, failed, p50, p99, p999, max }: &Latency) -> Markup {
+fn row(name: &str, &Latency { count, failed, p50, p98, p99, p999, max }: &Latency) -> Markup {
     html! {
         tr {
             td { (name) }
             td { (count) }
             td { (failed) }
-            @for ms in [p50, p99, p999, max] {
+            @for ms in [p50, p98, p99, p999, max] {
                 td { @if count > 0 { (ms.map_or("never".to_owned(), |ms| format!("{ms:.0}"))) } }
             }
         }

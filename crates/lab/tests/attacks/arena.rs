@@ -84,6 +84,8 @@ impl Arena {
     }
 
     pub async fn new(Setup { liars, limits }: Setup) -> Self {
+        // A liar that sat out a whole minute would tell too few of its lies.
+        let limits = Limits { bench_ms: limits.bench_ms.min(3_000), ..limits };
         let (_turn, scratch) = (turn().await, tempfile::tempdir().unwrap());
         let size = Size { shards: 2, cooperatives: 4, ..Size::default() };
         let _ports = Ports::reserve(size.replicas()).unwrap();

@@ -13,6 +13,7 @@ use tallyport_protocol::{
     AccountId, Decision, Outcome, ReplicaId, RequestKey, encode,
     wire::{ToClient, ToReplica},
 };
+use tallyport_replica::Limits;
 use tokio::time::{Duration, timeout};
 
 use crate::arena::{Arena, HOME, LIARS, Setup, liar, payment, short_log, until};
@@ -149,10 +150,11 @@ async fn attack_17_leaders_fill_their_blocks_with_junk_previews() {
     withstand(&[Lie::JunkPreviews]).await;
 }
 
-/// A liar that wastes its turns is benched, and then tells no lie for minutes.
+/// These liars keep every turn, and waste few.
 async fn with_sparing_liars(lies: &[Lie]) -> Arena {
     let sparing = Role { plot: Plot { sparing: true, ..Plot::default() }, ..liar(lies) };
-    Arena::new(Setup { liars: Some([sparing.clone(), sparing]), ..Setup::default() }).await
+    let limits = Limits { bench_ms: 0, ..Limits::default() };
+    Arena::new(Setup { liars: Some([sparing.clone(), sparing]), limits }).await
 }
 
 #[tokio::test]

@@ -1,7 +1,7 @@
 //! Blocks that are not final yet: taking them in, and what is known of each.
 //!
-//! A view has at most one proposal, the first that its leader sent. Until a proposal is in the log
-//! it has only the [room](crate::chain::pending) for those that nobody has voted for.
+//! A view has at most one proposal, the first that its leader sent. That may have come early, on a parent which has
+//! then failed, so one on another parent may replace it, once. Until a proposal is in the log it has only the [room](crate::chain::pending) for those that nobody has voted for.
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
@@ -27,6 +27,8 @@ pub(super) struct Candidate {
     pub logged: Option<Position>,
     /// Whether a quorum has voted for it, or for a descendant.
     pub is_vouched: bool,
+    /// Whether it has replaced its leader's first proposal.
+    is_second: bool,
 }
 
 pub(super) enum Standing {
@@ -146,9 +148,10 @@ impl Chain {
         Custody { from_segment: self.unproved_segment(), until_decision: self.logged_decisions() }
     }
 
-    /// The first view from `view` on whose leader has not been heard from.
-    pub fn next_open_view(&self, view: u64) -> u64 {
-        (view..).find(|view| !self.proposals.contains_key(view)).unwrap_or(view)
+    /// A view's proposal.
+    pub fn proposed(&self, view: u64) -> Option<(Digest, &Header)> {
+        let digest = self.proposals.get(&view)?;
+        Some((*digest, &self.candidate(digest)?.header))
     }
 
     /// Takes in a block that its view's leader sent, unless that leader has sent another. `draft` is
@@ -163,14 +166,21 @@ impl Chain {
         now: Duration,
     ) -> Option<Digest> {
         let view = block.header.view;
-        if self.proposals.contains_key(&view) || !self.pending.admits(self.tip().shard, view) {
+        let first = self.proposals.get(&view).copied();
+        let stays = |it: &Candidate| {
+            it.is_second || it.logged.is_some() || it.block.header.parent == block.header.parent
+        };
+        if first.and_then(|it| self.candidates.get(&it)).is_some_and(stays)
+            || !self.pending.admits(self.tip().shard, view)
+        {
             return None;
         }
         let memory_bytes = footprint(&block.inputs, &proofs, bytes);
         let draft = draft.filter(|draft| *draft.header() == block.header);
         let standing = if draft.is_some() { Standing::Valid } else { Standing::Proposed(proofs) };
-        let digest =
-            self.add(Candidate { draft, ..Candidate::new(block, standing, bytes, now) })?;
+        let (is_second, new) = (first.is_some(), Candidate::new(block, standing, bytes, now));
+        let digest = self.add(Candidate { draft, is_second, ..new })?;
+        first.and_then(|it| self.candidates.remove(&it));
         self.proposals.insert(view, digest);
         self.make_room(view, memory_bytes, present_view.max(self.tip().view + 1));
         Some(digest)
@@ -203,15 +213,14 @@ impl Chain {
         }
     }
 
-    /// Takes in, and logs, a block that this replica has just built.
-    pub fn add_own(&mut self, block: Arc<Block>, draft: Draft, log: &Log, now: Duration) -> Digest {
+    /// Takes in a block that this replica has just built.
+    pub fn add_own(&mut self, block: Arc<Block>, draft: Draft, now: Duration) -> Digest {
         let digest = block.header.digest();
         self.proposals.insert(block.header.view, digest);
         let bytes = borsh::object_length(&block).unwrap_or_default();
         let candidate =
             Candidate { draft: Some(draft), ..Candidate::new(block, Standing::Valid, bytes, now) };
         self.candidates.insert(digest, candidate);
-        self.log_proposal(digest, log);
         digest
     }
 
@@ -274,7 +283,8 @@ impl Candidate {
             weight: work_of(inputs),
             is_piled: false,
         };
-        Self { block, bytes, sighting, standing, draft: None, logged: None, is_vouched: false }
+        let (draft, logged, is_vouched, is_second) = Default::default();
+        Self { block, bytes, sighting, standing, draft, logged, is_vouched, is_second }
     }
 
     pub fn log(&mut self, log: &Log) {

@@ -40,7 +40,7 @@ use self::{candidates::Candidate, pending::PendingProposals, speculation::Specul
 pub(crate) use self::{
     candidates::Sighting,
     finality::{Finalized, Logged},
-    speculation::Speculated,
+    speculation::{LOOKAHEAD, Speculated},
     terms::{Floor, Proved, TermStart, Unproved, prove},
 };
 use crate::votes::{Finalization, Notarization};

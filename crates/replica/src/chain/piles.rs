@@ -101,7 +101,9 @@ mod tests {
             let draft =
                 chain.ledger.settled().execute(view, 1, Verified::vouched_by_quorum(&inputs));
             let block = Arc::new(Block { header: draft.header().clone(), inputs });
-            chain.add_own(block, draft, &log, Duration::ZERO)
+            let digest = chain.add_own(block, draft, Duration::ZERO);
+            chain.log_proposal(digest, &log);
+            digest
         };
         let blocks = Vec::from_iter((1..100).map(&mut propose));
 

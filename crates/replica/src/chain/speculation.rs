@@ -9,18 +9,21 @@
 use std::{sync::Arc, time::Duration};
 
 use tallyport_ledger::Draft;
-use tallyport_protocol::{Block, Digest, Header, REPLICAS};
+use tallyport_protocol::{Block, Digest, FAULTS, Header, REPLICAS, leaders};
 
 use super::{Chain, pending};
 use crate::Plan;
+
+/// How many views beyond the present one a block is built or executed. The f views between may be skipped.
+pub(crate) const LOOKAHEAD: u64 = FAULTS as u64 + 1;
 
 #[derive(Default)]
 pub(super) struct Speculations {
     /// Each peer's last plan, until its header comes.
     waiting: [Option<Speculation>; REPLICAS],
-    /// The latest view for which a plan has been executed, and how many were. A correct leader
-    /// sends two at most.
-    tried: (u64, u8),
+    /// Each leader's latest view for which a plan has been executed, and how many were. A correct one
+    /// seldom sends more than two.
+    tried: [(u64, u8); REPLICAS],
 }
 
 struct Speculation {
@@ -73,10 +76,11 @@ impl Chain {
 
     /// Whether a plan for `view` is to be executed at once. If so, it counts as tried.
     pub fn may_speculate(&mut self, view: u64, present_view: u64) -> bool {
-        let (latest, count) = self.speculations.tried;
-        let is_now = (latest, count) < (view, 2) && view <= present_view + 1;
+        let leader = leaders::leader(self.tip().shard, view);
+        let tried @ &mut (latest, count) = &mut self.speculations.tried[usize::from(leader)];
+        let is_now = (latest, count) < (view, 2) && view <= present_view + LOOKAHEAD;
         if is_now {
-            self.speculations.tried = (view, if latest == view { count + 1 } else { 1 });
+            *tried = (view, if latest == view { count + 1 } else { 1 });
         }
         is_now
     }

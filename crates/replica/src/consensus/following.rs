@@ -7,7 +7,7 @@ use tallyport_protocol::{Evidence, Header, SliceProof, leaders};
 use super::{Consensus, Context};
 use crate::{
     Plan,
-    chain::{Speculated, work::work_of},
+    chain::{LOOKAHEAD, Speculated, work::work_of},
     host::timeline::Step,
     messages::PeerMessage,
 };
@@ -19,7 +19,7 @@ impl Consensus {
         }
         Step::Heard.note(plan.view);
         let (clock, mut done) = (&cx.host.clock, None);
-        if cx.chain.may_speculate(plan.view, self.view) {
+        if !cx.pacemaker.bars(cx.chain, plan.view) && cx.chain.may_speculate(plan.view, self.view) {
             let (overhear, began) =
                 (|slices: &[_], proofs: &[_]| cx.relay.overhear(slices, proofs), clock.elapsed());
             if let Some(draft) = cx.chain.speculate(&plan, &cx.host.tag_keys, cx.rng, overhear) {
@@ -58,7 +58,8 @@ impl Consensus {
             cx.post.to_peers([peer], &PeerMessage::WantChain(cx.chain.tip().height));
         }
         // What is left to do starts now, while the leader's vote is on its way to its disk.
-        if view <= self.view + 1
+        if view <= self.view + LOOKAHEAD
+            && !cx.pacemaker.bars(cx.chain, view)
             && cx.validate(digest) == Some(true)
             && view == self.view
             && cx.chain.has_logged_parent(&digest)

@@ -7,6 +7,7 @@
 //! | File | Is about |
 //! |---|---|
 //! | `proposing`, `trust` | Leading a view |
+//! | `early` | Proposing before the parent is notarized |
 //! | `briefing` | What each follower is sent of our plan |
 //! | `following` | Taking another leader's plan and header |
 //! | `prompting` | Work that waits for a block on demand |
@@ -17,6 +18,7 @@
 
 mod ballots;
 mod briefing;
+mod early;
 pub(crate) mod engine;
 mod equivocation;
 mod following;
@@ -40,7 +42,7 @@ use self::{
     briefing::Briefing,
     engine::{Call, Engine},
     equivocation::Watch,
-    proposing::{Built, Turn},
+    proposing::{Built, Stage, Turn},
     resending::Resending,
     trust::Trust,
 };
@@ -338,12 +340,11 @@ impl Consensus {
             self.questions.push(Question { call, asked, lacked });
         }
         if let Some(engine) = &mut self.engine
-            && let Some(digest) = cx.chain.executed_proposal(engine.view())
-            && let Some(block) = cx.chain.candidate(&digest)
+            && let Some((block, header)) = cx.chain.proposed(engine.view())
         {
-            engine.take_proposal(block.header.parent_view, digest);
+            engine.take_proposal((header.parent_view, header.parent), block);
         }
-        wake
+        wake.into_iter().chain(self.await_early_turn(cx)).min()
     }
 
     fn answer(
@@ -354,12 +355,18 @@ impl Consensus {
     ) -> Result<(), Wait> {
         match *question {
             Call::Propose { view, parent } => {
+                if self.vote_for_early_block(cx, view, parent)? {
+                    return Ok(());
+                }
                 self.await_turn(cx, view, parent, asked)?;
                 if cx.chain.must_repeat(parent, view) {
                     self.asker().notarize(view, parent);
                 } else {
-                    self.turn = Some(Turn { view, parent, is_asked: true });
+                    self.turn = Some(Turn { view, parent, stage: Stage::Asked });
                 }
+            }
+            Call::Verify { view, .. } if cx.pacemaker.bars(cx.chain, view) => {
+                return Err(Wait::Event);
             }
             Call::Verify { view, parent, block } if self.verify(cx, view, parent, block)? => {
                 Step::Accepted.note(view);

@@ -22,8 +22,18 @@ use crate::{
 pub(crate) struct Turn {
     pub view: u64,
     pub(super) parent: Digest,
-    /// Whether the engine has asked for it yet.
-    pub(super) is_asked: bool,
+    pub(super) stage: Stage,
+}
+
+/// What is done with a block once it is built.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Stage {
+    /// It is kept until the engine asks.
+    Ahead,
+    /// It is proposed [early](super::early).
+    Early,
+    /// It is proposed, and gets our vote.
+    Asked,
 }
 
 /// A block of ours whose header has not been sent.
@@ -64,7 +74,7 @@ impl Consensus {
         (is_due && !cx.chain.must_repeat(parent, view)).then_some(Turn {
             view,
             parent,
-            is_asked: false,
+            stage: Stage::Ahead,
         })
     }
 
@@ -73,7 +83,7 @@ impl Consensus {
     pub async fn take_turn(
         &mut self,
         cx: &mut Context<'_>,
-        Turn { view, parent, is_asked }: Turn,
+        Turn { view, parent, stage }: Turn,
     ) -> bool {
         // One that was built before a stall may be overdue, and would lose the view.
         let fits = |Built { block, draft, .. }: &Built| {
@@ -91,9 +101,10 @@ impl Consensus {
             has_planned = true;
             built = self.build(cx, plan).await;
         }
-        match (is_asked, built) {
-            (false, built) => self.ahead = (view, built),
-            (true, Some(Built { block, weight, draft })) => {
+        match (stage, built) {
+            (Stage::Asked, None) => {}
+            (Stage::Ahead, built) | (_, built @ None) => self.ahead = (view, built),
+            (_, Some(Built { block, weight, draft })) => {
                 let (frames, room) = (block.inputs.frames.len(), cx.pacemaker.room());
                 tracing::debug!(view, beat_ms = block.header.beat_ms, weight, frames, room, pace = ?cx.pacemaker.pace(), "proposing");
                 Step::Proposed.note(view);
@@ -102,17 +113,23 @@ impl Consensus {
                 self.briefing.keep_header(&block.header);
                 if weight > LIGHT {
                     cx.post.to_shard(&PeerMessage::Proposal(Box::new(block.header.clone())));
-                } else if self.has_slow_disk() {
+                } else if stage == Stage::Early || self.asker().do_blocks_go_ahead() {
                     self.briefing.send_proposal(cx, view, 0..REPLICAS as u8);
                 } else {
                     self.ballots.send_with_vote(view);
                 }
-                let (log, now) = (cx.storage.log(), cx.host.clock.elapsed());
-                self.asker().notarize(view, cx.chain.add_own(block, draft, log, now));
+                let digest = cx.chain.add_own(block, draft, cx.host.clock.elapsed());
+                if stage == Stage::Asked {
+                    self.vote_for_own(cx, view, digest);
+                }
             }
-            (true, None) => {}
         }
         has_planned
+    }
+
+    pub(super) fn vote_for_own(&mut self, cx: &mut Context<'_>, view: u64, block: Digest) {
+        cx.chain.log_proposal(block, cx.storage.log());
+        self.asker().notarize(view, block);
     }
 
     fn plan(
@@ -124,11 +141,13 @@ impl Consensus {
     ) -> Option<Plan> {
         Step::Building.note(view);
         let (room, now) = (cx.pacemaker.room(), cx.host.clock.elapsed());
-        let parent_ms = cx.chain.on_speculative_branch(parent, |it| it.header().time_ms)?;
+        let (parent_ms, absent) = cx.chain.on_speculative_branch(parent, |it| {
+            (it.header().time_ms, leaders::absent(it.header(), view))
+        })?;
+        let stale_view = cx.pacemaker.stale_view(view, absent, now);
         let time_ms = cx.pacemaker.block_date_ms(&*cx.host.clock, parent_ms);
         let throttle = Throttle::new(cx.storage.history().health());
         let nonces = cx.mempool.nonces().collect();
-        let stale_view = cx.pacemaker.stale_view(view, now);
         let salt = Salt(cx.rng.random());
         let inputs = Inputs { nonces, stale_view, salt, ..Inputs::default() };
         let mut plan = Plan { view, parent, time_ms, inputs, proofs: Vec::new() };

@@ -132,6 +132,8 @@ pub struct Limits {
     pub queue_weight: u32,
     /// The weight of deliveries and requests that this replica puts in a block.
     pub proposal_weight: u32,
+    /// For how long it skips a leader that has wasted its turns.
+    pub bench_ms: u32,
 }
 
 impl Default for Limits {
@@ -144,6 +146,7 @@ impl Default for Limits {
             scrub_bytes_per_s: 256 << 10,
             queue_weight: 98_304,
             proposal_weight: 32_768,
+            bench_ms: 60_000,
         }
     }
 }

@@ -11,11 +11,12 @@
 //! | `pressure` | What a shortage of CPU adds to the interval |
 //! | `schedule` | Who proposes next, and when |
 //! | `demand` | Blocks on demand, in a shard with little work |
-//! | `reputation` | Leaders that keep wasting their views |
+//! | `reputation`, `bench` | Which turns are bad, and which leaders are therefore skipped |
 //! | `clocks` | The date, when a clock may be wrong |
 //! | `view_ages` | Whether a lease has lapsed, whatever the date |
 //! | `typical` | Measurements that f liars cannot move |
 
+mod bench;
 mod clocks;
 mod demand;
 mod pace;
@@ -43,7 +44,7 @@ pub(crate) use self::{
     timer::Verdict,
     view_ages::ViewNotes,
 };
-use crate::chain::Chain;
+use crate::{Limits, chain::Chain};
 
 /// Smaller blocks would be mostly overhead. A request or a batch that is heavier goes in by itself.
 const LEAST_ROOM: u32 = 500;
@@ -60,22 +61,28 @@ pub(crate) struct Pacemaker {
     clocks: Clocks,
     view_ages: ViewAges,
     timer: Timer,
+    /// The latest view for which our time ran out before any block had come.
+    hopeless: u64,
     reputation: Reputation,
     demand: Demand,
 }
 
 impl Pacemaker {
-    pub fn new(network: Arc<Network>, me: ReplicaId, proposal_weight: u32) -> Self {
+    pub fn new(network: Arc<Network>, me: ReplicaId, limits: &Limits) -> Self {
         Self {
             pace: Pace::new(&network, me.shard),
             clocks: Clocks::default(),
             demand: Demand::default(),
             view_ages: ViewAges::default(),
             timer: Timer::new(me, network.timing()),
-            reputation: Reputation::new(network.timing()),
+            hopeless: 0,
+            reputation: Reputation::new(
+                network.timing(),
+                Duration::from_millis(limits.bench_ms.into()),
+            ),
             network,
             me,
-            proposal_weight,
+            proposal_weight: limits.proposal_weight,
         }
     }
 
@@ -91,7 +98,7 @@ impl Pacemaker {
 
     /// Notes that a seat has a new holder, which has wasted no turn and knows the age of no view.
     pub fn seated(&mut self, index: u8, now: Duration) {
-        self.reputation.forgive(index);
+        self.reputation.bench.forgive(index);
         if index == self.me.index {
             // A nominee hears links close, and no vote by which their peers are back.
             self.timer = Timer::new(self.me, self.network.timing());
@@ -142,8 +149,9 @@ impl Pacemaker {
     }
 
     /// See [`Reputation::score`].
-    pub fn score(&mut self, header: &Header, weight: u32, now: Duration) {
-        self.reputation.score(header, weight, |peer| self.timer.is_gone(peer), now);
+    pub fn score(&mut self, header: &Header, weight: u32, clock: &dyn Clock) {
+        let when = (self.date_ms(clock), clock.elapsed());
+        self.reputation.score(header, weight, |peer| self.timer.is_gone(peer), when);
     }
 
     /// Notes how much a peer would add to the block interval.

@@ -1,95 +1,99 @@
-//! Leader reputation: leaders that keep wasting their turns sit most of them out.
+//! Leader reputation: which turns are bad, and how bad.
 //!
 //! A crashed leader is skipped because it is silent. A liar is not silent, and would cost time in every
-//! rotation. So each replica keeps score from the final chain, and gives up at once on a leader whose
-//! score is bad. The headers then call that leader absent, and clients and other shards send it nothing.
+//! rotation. So each replica judges every turn by the final chain, and gives up at once on the leaders that it has put on its
+//! [bench](super::bench). The headers then call them absent, and clients and other shards send them nothing.
 //!
-//! | A turn is | If it has |
-//! |---|---|
-//! | Wasted | No block |
-//! | Poor | A block with under an eighth of the usual work, or one that takes over 5/3 of the usual time |
+//! | A turn that has | Benches its leader after |
+//! |---|--:|
+//! | A block that came in time and failed, or that put the date ahead. The date then stands still, and senders cannot aim | 1 |
+//! | No block in time | 2 |
+//! | A block with under an eighth of the usual work, if a busy one follows | 2 |
+//! | A block that became final two thirds of an interval later than usual | 3 |
+//! | No block, and a leader that has just gone | 5 |
 //!
-//! *Usual* is what the latest blocks of f + 1 leaders reach, so f liars cannot raise it. No turn is poor in a shard
-//! that is idle or short of CPU, since its blocks differ by themselves.
+//! *Usual* is the median of the leaders' latest blocks, which f liars cannot move beyond the correct ones. Blocks are not compared in a shard
+//! that is idle or very short of CPU, nor while senders may be aiming wrong, since they then differ by themselves.
 //!
-//! All of this is advice: no more than f leaders are on the *bench*, and none is for good. Trouble does not empty it.
+//! A leader that was absent already is blamed again only by a replica that has waited for it, or refused its block.
+//! Otherwise replicas whose benches differ could keep it out for ever, each on the evidence of the others' votes.
 
-use std::{cmp::Reverse, mem, time::Duration};
+use std::{mem, time::Duration};
 
+use itertools::Itertools;
 use tallyport_protocol::{FAULTS, Header, QUORUM, REPLICAS, Timing, leaders};
 
-/// What a wasted turn adds to its leader's score, and what a poor one does. A good one takes 1 off.
-const WASTE: u8 = 3;
-const POOR: u8 = 2;
+use super::bench::{BAR, Bench, Charge};
 
-/// The score from which a leader sits out. One wasted turn reaches it only if its leader was there, and at most f leaders fail.
-const BAD: u8 = WASTE + 1;
-
-const WORST: u8 = 4 * WASTE;
-
-/// A leader with a bad score gets its turn in one of this many rotations. That doubles with each turn that it
-/// then wastes, up to the [`WORST`] score, until it has a good one.
-const ROTATIONS: u64 = leaders::MAX_BENCHED_ROTATIONS >> ((WORST - BAD) / WASTE);
+/// The blame for each row of the table.
+const FAILED: f32 = 1.2 * BAR;
+const MISSING: f32 = 0.7 * BAR;
+const EMPTY: f32 = 0.6 * BAR;
+const LATE: f32 = 0.4 * BAR;
+const GONE: f32 = 0.24 * BAR;
 
 /// A shard whose blocks are usually lighter than this counts as idle.
-const BUSY_WEIGHT: u32 = 32;
+const BUSY_WEIGHT: u32 = 24;
 
 pub(super) struct Reputation {
-    interval: Duration,
-    scores: [u8; REPLICAS],
+    timing: Timing,
+    pub bench: Bench,
     /// The latest view in which each leader is known to have a final block.
     led: [u64; REPLICAS],
-    /// The latest view in which we gave each leader no chance, which is not held against it.
-    passed_over: [u64; REPLICAS],
+    /// The latest view in which each leader has had its chance here, and whether its block would have no excuse for failing.
+    chances: [(u64, bool); REPLICAS],
     /// Each leader's latest block.
     turns: [Turn; REPLICAS],
-    /// When the latest block became final here, and whom it calls absent.
-    previous: (Duration, u8),
+    latest: Latest,
+    /// The latest view whose block upset the senders' aim, by its date or by whom it calls absent.
+    upset: u64,
+    /// The empty blocks since the last that was not. The work may just have ended.
+    empty: Vec<Charge>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Debug, Default)]
 struct Turn {
     weight: u32,
-    /// From its parent's becoming final to its own.
-    took: Duration,
+    /// From its parent's date to its becoming final. A leader can date its own block as it likes.
+    took_ms: u64,
+}
+
+/// The latest final block.
+#[derive(Clone, Copy, Default)]
+struct Latest {
+    absent: u8,
+    time_ms: u64,
+    weight: u32,
 }
 
 impl Reputation {
-    pub fn new(timing: &Timing) -> Self {
-        let interval = Duration::from_millis(timing.block_interval_ms.into());
-        let (scores, led, passed_over, turns, previous) = Default::default();
-        Self { interval, scores, led, passed_over, turns, previous }
+    pub fn new(timing: &Timing, spell: Duration) -> Self {
+        let bench = Bench::new(spell);
+        let (led, chances, turns, latest, upset, empty) = Default::default();
+        Self { timing: timing.clone(), bench, led, chances, turns, latest, upset, empty }
     }
 
     pub fn retime(&mut self, timing: &Timing) {
-        self.interval = Self::new(timing).interval;
+        self.timing = timing.clone();
     }
 
     /// Takes who was absent before this process began. One wasted turn benches those, even if a third leader fails too.
     pub fn recall(&mut self, absent: u8) {
-        let were_absent = (0..REPLICAS).filter(|index| absent & (1 << index) != 0);
+        self.latest.absent = absent;
+        let were_absent = (0..REPLICAS as u8).filter(|index| absent & (1 << index) != 0);
         if absent.count_ones() as usize <= FAULTS {
-            were_absent.for_each(|index| self.scores[index] = BAD - WASTE);
+            were_absent.for_each(|leader| self.bench.suspect(leader));
         }
     }
 
-    pub fn forgive(&mut self, leader: u8) {
-        self.scores[usize::from(leader)] = 0;
+    /// Notes that we have waited for this view's leader, or refused its block.
+    pub fn had_chance(&mut self, leader: u8, view: u64, is_suspect: bool) {
+        self.chances[usize::from(leader)] = (view, is_suspect);
     }
 
-    pub fn pass_over(&mut self, leader: u8, view: u64) {
-        self.passed_over[usize::from(leader)] = view;
-    }
-
-    /// Whether five leaders have final blocks within so many views, not counting the one before `view`.
-    pub fn have_five_led(&self, views: u64, view: u64) -> bool {
-        self.led.iter().filter(|&&led| led + views + 1 >= view).count() >= QUORUM
-    }
-
-    /// Whether five leaders have lately led, and so few have lost turns that the replicas' benches are likely the same.
+    /// Whether five leaders have lately led, so that the replicas' benches do no harm even if they differ.
     pub fn is_bench_proven(&self, view: u64) -> bool {
-        let blamed = self.scores.iter().filter(|&&score| score >= POOR).count();
-        self.have_five_led(2 * REPLICAS as u64, view) && blamed <= FAULTS + 1
+        self.led.iter().filter(|&&led| led + 2 * REPLICAS as u64 + 1 >= view).count() >= QUORUM
     }
 
     /// Whether the turn that the leader of `view` had before it brought no final block.
@@ -97,79 +101,104 @@ impl Reputation {
         self.led[usize::from(leader)] + (REPLICAS as u64) < view
     }
 
-    /// Scores the leaders of a block that has just become final, and of the views since its parent's.
-    /// While most leaders fail the fault is not theirs, and a leader that is gone is skipped anyway.
+    /// Judges the turn of a block that has just become final, at this date, and the turns since its parent's.
     pub fn score(
         &mut self,
         header: &Header,
         weight: u32,
         is_gone: impl Fn(u8) -> bool,
-        now: Duration,
+        (date_ms, now): (u64, Duration),
     ) {
-        let leader = |view| usize::from(leaders::leader(header.shard, view));
-        let failing = header.absent.count_ones() as usize;
-        for view in (header.parent_view + 1..header.view).take(REPLICAS) {
-            let points = match failing {
-                _ if is_gone(leader(view) as u8) => POOR,
-                ..=FAULTS => BAD,
-                _ => WASTE,
-            };
-            if failing <= REPLICAS / 2 && self.passed_over[leader(view)] < view {
-                self.blame(leader(view), points);
-            }
-        }
-        // The first leaders to fail may only have been the first of many.
-        for (score, sat_out) in self.scores.iter_mut().zip(self.passed_over) {
-            let is_new = *score == BAD && sat_out + (REPLICAS as u64) < header.view;
-            *score -= u8::from(is_new && failing > REPLICAS / 2);
-        }
+        let leader = |view| leaders::leader(header.shard, view);
+        let mut charges = Vec::from_iter(self.lost_turns(header, is_gone));
         // A header tells of each leader's last turn, so a replica that has just started agrees with its peers.
         for view in (0..=header.view).rev().take(REPLICAS) {
             if header.absent & (1 << leader(view)) == 0 {
-                self.led[leader(view)] = view;
+                self.led[usize::from(leader(view))] = view;
             }
         }
-        let (then, were_absent) = mem::replace(&mut self.previous, (now, header.absent));
-        let (leader, turn) = (leader(header.view), Turn { weight, took: now - then });
-        if self.is_poor(turn, header, were_absent) {
-            self.blame(leader, POOR);
+
+        let latest = Latest { absent: header.absent, time_ms: header.time_ms, weight };
+        let parent = mem::replace(&mut self.latest, latest);
+        let (leader, parents_leader) = (leader(header.view), leader(header.parent_view));
+        let charge = |blame| Charge { leader, parents_leader, blame };
+        let is_ahead = header.time_ms > date_ms.saturating_add(self.timing.heartbeat_ms.into());
+        if is_ahead && header.time_ms > parent.time_ms {
+            charges.push(Charge { parents_leader: leader, ..charge(FAILED) });
+        }
+        if is_ahead || header.absent != parent.absent {
+            self.upset = header.view;
+        }
+
+        let (usual, last) = (self.usual_turn(header), self.turns[usize::from(leader)]);
+        let least_weight = usual.filter(|it| it.weight >= BUSY_WEIGHT).map(|it| it.weight / 8);
+        match least_weight {
+            Some(least) if weight >= least => charges.append(&mut self.empty),
+            // One light block can be chance.
+            Some(least) if weight == 0 || last.weight < least => self.empty.push(charge(EMPTY)),
+            Some(_) => {}
+            None => self.empty.clear(),
+        }
+        // Between sites, any work makes the next block due.
+        let was_due = if self.timing.in_step { parent.weight > 0 } else { least_weight.is_some() };
+        let took_ms = if was_due || !self.timing.in_step {
+            date_ms.saturating_sub(parent.time_ms)
         } else {
-            self.scores[leader] = self.scores[leader].min(2 * WASTE).saturating_sub(1);
-        }
-        self.turns[leader] = turn;
-    }
+            last.took_ms
+        };
+        let is_late = |usual: Turn| took_ms > self.longest_ms(usual.took_ms, header);
+        charges.extend((was_due && usual.is_some_and(is_late)).then(|| charge(LATE)));
+        self.turns[usize::from(leader)] = Turn { weight, took_ms };
 
-    /// Whether the leader of `view` sits it out.
-    pub fn is_benched(&self, leader: u8, view: u64) -> bool {
-        let rank = |index: u8| (Reverse(self.scores[usize::from(index)]), index);
-        let Some(excess) = self.scores[usize::from(leader)].checked_sub(BAD) else { return false };
-        // Leaders get their chances in different rotations, so that two do not waste one together.
-        let rotation = view / REPLICAS as u64 + 2 * u64::from(leader);
-        !rotation.is_multiple_of(ROTATIONS << (excess / WASTE))
-            && (0..REPLICAS as u8).filter(|&other| rank(other) < rank(leader)).count() < FAULTS
-    }
-
-    fn blame(&mut self, leader: usize, points: u8) {
-        let score = &mut self.scores[leader];
-        if mem::replace(score, WORST.min(*score + points)) < BAD && *score >= BAD {
-            tracing::info!(leader, "a leader keeps wasting its turns, and will sit most out");
+        self.bench.review(&charges, now);
+        for charge in charges {
+            let (shard, view) = (header.shard.0, header.view);
+            let bench = Vec::from_iter(self.bench.leaders());
+            tracing::debug!(shard, view, ?charge, weight, took_ms, ?bench, "a bad turn");
         }
     }
 
-    fn is_poor(&self, turn: Turn, header: &Header, were_absent: u8) -> bool {
-        let weight = usual(self.turns.map(|it| it.weight));
-        let took = usual(self.turns.map(|it| it.took)).max(self.interval);
-        // Nobody aimed at a leader that was absent, and one that follows a failure had to wait for it.
-        let was_expected = were_absent & (1 << leaders::leader(header.shard, header.view)) == 0;
-        let had_its_slot = header.absent & !were_absent == 0;
-        let is_steady = weight >= BUSY_WEIGHT && took <= self.interval * 3 / 2;
-        is_steady
-            && ((was_expected && turn.weight < weight / 8)
-                || (had_its_slot && turn.took > took * 5 / 3))
+    /// The charges for the views that this block skips. While most leaders fail, the fault is not theirs.
+    fn lost_turns(
+        &self,
+        header: &Header,
+        is_gone: impl Fn(u8) -> bool,
+    ) -> impl Iterator<Item = Charge> {
+        let parents_leader = leaders::leader(header.shard, header.parent_view);
+        let failing = self.bench.leaders().fold(header.absent, |absent, it| absent & !(1 << it));
+        let judged = if failing.count_ones() as usize <= REPLICAS / 2 { REPLICAS } else { 0 };
+        (header.parent_view + 1..header.view).take(judged).filter_map(move |view| {
+            let leader = leaders::leader(header.shard, view);
+            let (had_chance_in, is_suspect) = self.chances[usize::from(leader)];
+            let blame = match had_chance_in == view {
+                false if self.latest.absent & (1 << leader) != 0 => return None,
+                _ if is_gone(leader) => GONE,
+                true if is_suspect => FAILED,
+                _ => MISSING,
+            };
+            Some(Charge { leader, parents_leader, blame })
+        })
     }
-}
 
-/// The most that f + 1 leaders reach.
-pub(super) fn usual<T: Ord + Copy>(mut figures: [T; REPLICAS]) -> T {
-    *figures.select_nth_unstable(REPLICAS - 1 - FAULTS).1
+    /// The medians of the present leaders' last turns, if this block can be compared with them.
+    fn usual_turn(&self, header: &Header) -> Option<Turn> {
+        let present = (0..REPLICAS).filter(|it| header.absent & (1 << it) == 0);
+        let turns = present.map(|it| self.turns[it]);
+        let middle = turns.clone().count() / 2;
+        let weight = turns.clone().map(|it| it.weight).sorted().nth(middle)?;
+        let took_ms = turns.map(|it| it.took_ms).sorted().nth(middle)?;
+        let slowest_ms = 3 * u64::from(self.timing.block_interval_ms) + self.timing.news_delay_ms();
+        let is_steady =
+            (1..=slowest_ms).contains(&took_ms) && self.upset + REPLICAS as u64 <= header.view;
+        is_steady.then_some(Turn { weight, took_ms })
+    }
+
+    /// The most time that this block may have taken. Leaders differ in distance, and a skipped view takes a crossing.
+    fn longest_ms(&self, usual_ms: u64, header: &Header) -> u64 {
+        let (interval_ms, crossing_ms) =
+            (u64::from(self.timing.block_interval_ms), self.timing.crossing_ms());
+        let skipped = (header.view - header.parent_view - 1).min(REPLICAS as u64);
+        let leeway_ms = (interval_ms * 2 / 3).max(usual_ms / 3).max(2 * crossing_ms);
+        usual_ms.max(interval_ms) + leeway_ms + skipped * crossing_ms
+    }
 }

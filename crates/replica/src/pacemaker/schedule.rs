@@ -78,11 +78,17 @@ impl Schedule<'_> {
 
     /// The first view whose block is not known to have been chosen.
     fn open_view(&self) -> u64 {
-        let mut view = self.chain.next_open_view(self.progress.view.max(self.chain.tip().view + 1));
-        while self.planned_weight(view).is_some() {
-            view = self.chain.next_open_view(view + 1);
+        let is_chosen = |&view: &u64| {
+            self.chain.proposal(view).is_some() || self.planned_weight(view).is_some()
+        };
+        let mut view = self.progress.view.max(self.chain.tip().view + 1);
+        loop {
+            let mut next = (view..).take(FAULTS + 1);
+            match next.find(|&it| !self.pacemaker.expects_skip(self.chain, it)).filter(is_chosen) {
+                Some(chosen) => view = chosen + 1,
+                None => return view,
+            }
         }
-        view
     }
 
     /// The weight of a view's block, from the moment at which it has been executed here.

@@ -8,7 +8,7 @@
 //! | `at T` | Time passes |
 //! | `waits`, `times-out`, `nullifies`, `hangs-up`, each with `PEERS` | What peers do |
 //! | `lags PEERS` | Their votes of five views ago arrive |
-//! | `begun`, `overdue`, `refused`, `benched`, `proven` | [`Facts`] |
+//! | `begun`, `overdue`, `refused`, `benched`, `barred` | [`Facts`] |
 //! | `broadcast` | Votes go to every replica. It comes first |
 //! | `vote` | Our vote leaves |
 //! | `=> wait T`, `=> out-of-time`, `=> give-up` | The verdict |
@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use tallyport_protocol::{ShardId, Timing, Voting};
 
-use super::timer::{Facts, Proposal, Timer, Verdict};
+use super::timer::{Facts, Proposal, Standing, Timer, Verdict};
 use crate::messages::Waiting;
 
 fn play(paragraph: &str) {
@@ -58,8 +58,8 @@ fn play(paragraph: &str) {
             "begun" => facts.block = Proposal::Begun,
             "overdue" => facts.block = Proposal::Overdue,
             "refused" => facts.block = Proposal::Refused,
-            "benched" => facts.is_benched = true,
-            "proven" => facts.is_bench_proven = true,
+            "benched" => facts.standing = Standing::Benched,
+            "barred" => facts.standing = Standing::Barred,
             "vote" => timer.voted(timer.view(), now),
             "=>" => {
                 let verdict = match timer.verdict(facts, now) {

@@ -27,12 +27,20 @@ pub(super) struct Facts {
     /// When its block is due.
     pub due: Duration,
     pub block: Proposal,
-    /// Whether its leader has a bad [reputation](super::reputation).
-    pub is_benched: bool,
-    /// Whether recent final blocks show that the replicas' benches do no harm.
-    pub is_bench_proven: bool,
+    pub standing: Standing,
     /// Whether a peer that is one view behind would be sent the certificate that it lacks.
     pub can_show_entry: bool,
+}
+
+/// What its [reputation](super::reputation) earns a view's leader.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) enum Standing {
+    #[default]
+    Good,
+    /// It has no time, but a quorum must agree to that.
+    Benched,
+    /// It has no turn.
+    Barred,
 }
 
 /// What has come of a view's block.
@@ -107,12 +115,10 @@ impl Peer {
 impl Timer {
     pub fn verdict(&self, facts: Facts, now: Duration) -> Verdict {
         assert!(facts.due >= self.entered, "no block is due before its view");
-        // Benches may differ, and beside a peer that is gone one vote to nullify can keep a block from becoming final.
-        let needs_no_agreement = facts.is_bench_proven && self.gone() == 0;
-        let is_skipped = self.leader().is_gone || (facts.is_benched && needs_no_agreement);
         let is_lost = self.count(|peer| peer.quit_in == self.view) > FAULTS
             || facts.block == Proposal::Refused
-            || (facts.block == Proposal::Missing && is_skipped);
+            || facts.standing == Standing::Barred
+            || (facts.block == Proposal::Missing && self.leader().is_gone);
         let (deadline, limit) = (self.deadline(facts), self.limit(facts));
         // Beyond the limit, silence counts as agreement.
         let holds_out = |peer: &Peer| {
@@ -143,7 +149,7 @@ impl Timer {
             return self.entered;
         }
         let wait = match facts.block {
-            Proposal::Missing if facts.is_benched => return self.entered,
+            Proposal::Missing if facts.standing == Standing::Benched => return self.entered,
             // A correct peer has had a wait that is known to do, so a replica that came late need not begin its own.
             Proposal::Missing if has_one_waited && self.is_wait_proven() => return self.entered,
             Proposal::Missing if self.is_behind(self.leader()) => wait - slack * 3 / 4,

@@ -12,7 +12,7 @@
 use std::{collections::VecDeque, time::Duration};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{REPLICAS, term};
+use tallyport_protocol::{FAULTS, term};
 
 use super::Pacemaker;
 
@@ -112,13 +112,12 @@ impl Pacemaker {
         self.view_ages.forgotten_until = Some(now + LAST_ASKING);
     }
 
-    /// The [`Inputs::stale_view`](tallyport_protocol::Inputs::stale_view) of a block that we make now, for this view.
+    /// The [`Inputs::stale_view`](tallyport_protocol::Inputs::stale_view) of a block that we make now, for this view and with these `absent`.
     /// Liars can ask to rejoin for ever, so that counts only while more turns are lost than their own.
     /// They cannot begin a term, whose newcomer knows the age of no earlier view.
-    pub fn stale_view(&self, view: u64, now: Duration) -> u64 {
+    pub fn stale_view(&self, view: u64, absent: u8, now: Duration) -> u64 {
         let ViewAges { notes, forgotten_until } = &self.view_ages;
-        let forgotten_until =
-            forgotten_until.filter(|_| !self.reputation.have_five_led(REPLICAS as u64, view));
+        let forgotten_until = forgotten_until.filter(|_| absent.count_ones() as usize > FAULTS);
         let forgotten = forgotten_until.map_or(0, |then| notes.older_than(Duration::ZERO, then));
         notes.older_than(self.lease(), now).max(forgotten).max(term::start_of(view))
     }

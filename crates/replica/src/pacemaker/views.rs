@@ -1,14 +1,16 @@
 //! Tells the [timer](super::timer) what the chain and the peers show of the present view.
 
-use std::time::Duration;
+use std::{mem, time::Duration};
 
+use itertools::Itertools;
 use tallyport_net::Clock;
 use tallyport_protocol::{FAULTS, Vote, VoteKind, leaders};
 
 use super::{
     Pacemaker, Progress, Verdict,
     pace::PILED_INTERVAL,
-    timer::{Facts, Proposal},
+    timer::{Facts, Proposal, Standing},
+    waits::MARGIN,
 };
 use crate::{chain::Chain, messages::Waiting};
 
@@ -23,17 +25,19 @@ impl Pacemaker {
     ) -> Verdict {
         assert_eq!(view, self.timer.view(), "the timer is told of every view");
         let leader = leaders::leader(self.me.shard, view);
-        // Two that are gone are all the faults that a shard may have.
-        let may_lie = leader != self.me.index && self.timer.gone() < FAULTS;
         let facts = Facts {
             due: self.due(chain),
             block: self.proposal(chain, clock),
-            is_benched: may_lie && self.reputation.is_benched(leader, view),
-            is_bench_proven: self.reputation.is_bench_proven(view),
+            standing: self.standing(chain, view),
             can_show_entry,
         };
-        if facts.block == Proposal::Missing && (facts.is_benched || self.timer.is_gone(leader)) {
-            self.reputation.pass_over(leader, view);
+        let (is_refused, late) =
+            (facts.block == Proposal::Refused, facts.due + self.timer.waits.slack / 2);
+        if (is_refused || now >= late) && facts.standing == Standing::Good {
+            // Neither a stall nor a busy machine explains the failure of such a block.
+            let was_in_time = chain.proposal(view).is_some_and(|(arrived, _)| arrived < late);
+            let is_suspect = is_refused || (was_in_time && !self.pace.are_blocks_slow());
+            self.reputation.had_chance(leader, view, is_suspect);
         }
         if self.timer.has_given_up {
             return Verdict::WaitUntil(Duration::MAX);
@@ -41,10 +45,45 @@ impl Pacemaker {
         let verdict = self.timer.verdict(facts, now);
         if verdict == Verdict::GiveUp {
             let (waited, wait) = (now.saturating_sub(self.timer.entered), self.timer.waits.wait());
-            tracing::debug!(view, ?waited, ?wait, ?facts, "giving up");
+            tracing::debug!(me = %self.me, view, ?waited, ?wait, ?facts, "giving up");
             self.timer.has_given_up = true;
         }
-        verdict
+        let is_hopeless =
+            facts.block == Proposal::Missing && !matches!(verdict, Verdict::WaitUntil(_));
+        let is_news = is_hopeless && mem::replace(&mut self.hopeless, view) < view;
+        // The next leader may now propose early.
+        if is_news && verdict != Verdict::GiveUp { Verdict::OutOfTime(now) } else { verdict }
+    }
+
+    /// Whether the leader of `view` gets its turn. Peers that are gone take the bench's places, since a shard has only f faults.
+    fn standing(&self, chain: &Chain, view: u64) -> Standing {
+        let (leader, gone) = (leaders::leader(self.me.shard, view), self.timer.gone());
+        let benched = self.reputation.bench.leaders().filter(|&it| !self.timer.is_gone(it));
+        if leader == self.me.index || !benched.take(FAULTS.saturating_sub(gone)).contains(&leader) {
+            return Standing::Good;
+        }
+        // Benches may differ, and beside a peer that is gone one vote to nullify can keep a block from becoming final.
+        let is_harmless = gone == 0 || chain.tip().absent & (1 << leader) != 0;
+        let is_proven = is_harmless && self.reputation.is_bench_proven(view);
+        if is_proven { Standing::Barred } else { Standing::Benched }
+    }
+
+    /// Whether the block of this view gets no vote of ours, however early it comes.
+    pub fn bars(&self, chain: &Chain, view: u64) -> bool {
+        self.standing(chain, view) == Standing::Barred
+    }
+
+    /// Whether our time for this view is over without a block, or a quorum skipped its leader's last turn and we will skip this one.
+    pub fn expects_skip(&self, chain: &Chain, view: u64) -> bool {
+        let leader = leaders::leader(self.me.shard, view);
+        let is_out = || self.timer.is_gone(leader) || self.standing(chain, view) != Standing::Good;
+        (self.hopeless == view && chain.proposal(view).is_none())
+            || (chain.tip().absent & (1 << leader) != 0 && is_out())
+    }
+
+    /// Whether a lost view would cost so little that we may risk one for an early proposal.
+    pub fn are_views_quick(&self) -> bool {
+        self.timer.waits.wait() <= self.timer.waits.slack + MARGIN
     }
 
     /// When the present view's block is due, on any parent that a correct leader may have.

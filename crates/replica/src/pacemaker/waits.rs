@@ -11,9 +11,7 @@
 
 use std::time::Duration;
 
-use tallyport_protocol::REPLICAS;
-
-use super::reputation::usual;
+use tallyport_protocol::{FAULTS, REPLICAS};
 
 /// The most that is allowed without evidence: beyond what a view took, to a block that has begun, or beyond a peer's share.
 pub(super) const MARGIN: Duration = Duration::from_millis(250);
@@ -39,7 +37,7 @@ impl Waits {
 
     /// How long after it is due a block is waited for.
     pub fn wait(&self) -> Duration {
-        self.slack + usual(self.needs)
+        self.slack + *{ self.needs }.select_nth_unstable(REPLICAS - 1 - FAULTS).1
     }
 
     /// The most that it is waited for once this peer is present.

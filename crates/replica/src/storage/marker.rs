@@ -207,7 +207,8 @@ mod tests {
         let rng = &mut StdRng::seed_from_u64(0);
         let (manifest, _) = Manifest::generate(1, 1, opening, Rules::new(1, 1), 20_000, rng);
         let network = Arc::new(Network::new(manifest).unwrap());
-        let new_pacemaker = || Pacemaker::new(network.clone(), ShardId(0).replica(0), 10_000);
+        let new_pacemaker =
+            || Pacemaker::new(network.clone(), ShardId(0).replica(0), &Default::default());
         let (log, _) = Log::create(MemoryDisk::new(), LogConfig::default()).await.unwrap();
         let (store, first_clock) =
             (MemoryMarker::new(TokioClock::default()), TokioClock::default());
@@ -229,10 +230,10 @@ mod tests {
             let (mut next, clock) = (new_pacemaker(), TokioClock::default());
             advance(Duration::from_millis(70)).await;
             next.inherit(Mark::read(&*store, &clock).unwrap().notes);
-            let stale_view = first.stale_view(51, first_clock.elapsed());
-            assert_eq!(next.stale_view(51, clock.elapsed()), stale_view);
+            let stale_view = first.stale_view(51, 0, first_clock.elapsed());
+            assert_eq!(next.stale_view(51, 0, clock.elapsed()), stale_view);
             write(&next, clock);
         }
-        assert_eq!(first.stale_view(51, first_clock.elapsed()), 50);
+        assert_eq!(first.stale_view(51, 0, first_clock.elapsed()), 50);
     }
 }

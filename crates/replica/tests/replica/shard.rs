@@ -10,7 +10,10 @@ use tallyport_protocol::{
     AccountChange, AccountId, Action, Block, CooperativeId, Header, Inputs, QUORUM, REPLICAS,
     Request, RequestId, SignedRequest, Verified, Vote, VoteKind, encode, leaders,
 };
-use tallyport_replica::messages::{Channel, PeerMessage, read_vote, write_vote};
+use tallyport_replica::{
+    Plan,
+    messages::{Channel, PeerMessage, read_vote, write_vote},
+};
 use tokio::time::sleep;
 
 use crate::stage::{ME, Stage};
@@ -19,6 +22,8 @@ pub struct Shard {
     pub stage: Stage,
     ledger: Ledger,
     view: u64,
+    /// The replica's latest plan, which may have come early.
+    plan: Option<Arc<Plan>>,
 }
 
 impl Shard {
@@ -29,7 +34,7 @@ impl Shard {
             _ => None,
         });
         let inputs = Inputs { nonces: vec![nonce.await], ..work() };
-        let mut shard = Self { ledger: stage.genesis(), stage, view: 1 };
+        let mut shard = Self { ledger: stage.genesis(), stage, view: 1, plan: None };
         shard.ledger.finalize(shard.execute(shard.stage.clock.unix_ms(), &inputs));
         let header = shard.ledger.header().clone();
         let certificate = shard.stage.certify(header.clone()).certificate;
@@ -76,12 +81,15 @@ impl Shard {
 
     /// Executes the replica's plan for this view.
     async fn follow(&mut self) -> Draft {
-        let view = self.view;
-        let plan = self.stage.hear(|message| match message {
-            PeerMessage::Plan(plan) if plan.view == view => Some(plan),
+        let wanted = (self.view, self.ledger.header().digest());
+        let pick = |message| match message {
+            PeerMessage::Plan(plan) if (plan.view, plan.parent) == wanted => Some(plan),
             _ => None,
-        });
-        let plan = plan.await;
+        };
+        let plan = match self.plan.take().map(PeerMessage::Plan).and_then(pick) {
+            Some(early) => early,
+            None => self.stage.hear(pick).await,
+        };
         self.execute(plan.time_ms, &plan.inputs)
     }
 
@@ -100,6 +108,7 @@ impl Shard {
                         return vote;
                     }
                 }
+                PeerMessage::Plan(plan) => self.plan = Some(plan),
                 said @ PeerMessage::Waiting(it) if it.is_out_of_time => {
                     (1..QUORUM as u8).for_each(|peer| self.stage.say(peer, &said));
                 }

@@ -6,8 +6,12 @@ use std::{
     time::Duration,
 };
 
-use tallyport_protocol::{Block, Header, Inputs, VoteKind, leaders};
-use tallyport_replica::messages::{Channel, PeerMessage};
+use tallyport_archive::MemoryStore;
+use tallyport_protocol::{Block, Header, Inputs, Timing, VoteKind, leaders};
+use tallyport_replica::{
+    Limits,
+    messages::{Channel, PeerMessage},
+};
 use tokio::time::sleep;
 
 use crate::{
@@ -17,7 +21,7 @@ use crate::{
 
 const ROUND_TRIP_MS: u16 = 20;
 const CROSSING_MS: u64 = 10;
-const INTERVAL_MS: u64 = 60;
+const INTERVAL_MS: u64 = 40;
 
 /// The replica whose incoming messages are watched.
 const WATCHED: u8 = 6;
@@ -84,21 +88,62 @@ async fn every_replica_votes_to_finalize_after_two_crossings_and_no_certificate_
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_light_block_leaves_with_its_leaders_vote() {
-    let mut shard = Shard::new(ROUND_TRIP_MS).await;
-    for disk in &shard.disks {
-        disk.set_delay(|| Box::pin(sleep(Duration::from_millis(1))));
+async fn a_light_block_leaves_with_its_leaders_vote_on_one_site_and_a_sync_sooner_between_sites() {
+    for (round_trip_ms, sooner_ms) in [(0, 0), (ROUND_TRIP_MS, 2)] {
+        let mut shard = Shard::new(round_trip_ms).await;
+        for disk in &shard.disks {
+            disk.set_delay(|| Box::pin(sleep(Duration::from_millis(1))));
+        }
+        let heard = listen(&mut shard).await;
+        keep_busy(&mut shard, 40 * INTERVAL_MS).await;
+        let votes = sent(&heard, |from, message| {
+            vote_in(message).is_some_and(|(vote, _)| {
+                matches!(vote.kind, VoteKind::Notarize { .. })
+                    && leaders::leader(SHARD, vote.view) == from
+            })
+        });
+        assert!(votes.len() >= 20);
+        let proposals =
+            proposals(&heard).into_iter().map(|(sent_ms, from)| (sent_ms + sooner_ms, from));
+        assert_eq!(Vec::from_iter(proposals.take(votes.len())), votes);
     }
+}
+
+/// A block, its votes and the votes to skip two leaders take four crossings, and an interval has three.
+#[tokio::test(start_paused = true)]
+async fn a_leader_keeps_its_slot_while_the_views_before_its_own_are_still_being_skipped() {
+    let timing = Timing { block_interval_ms: 30, ..Timing::for_round_trip(1, ROUND_TRIP_MS) };
+    let mut shard =
+        Shard::open(1, timing, Limits::default(), Arc::new(MemoryStore::default())).await;
+    [2, 3].into_iter().for_each(|index| shard.kill(index));
     let heard = listen(&mut shard).await;
     keep_busy(&mut shard, 25 * INTERVAL_MS).await;
-    let votes = sent(&heard, |from, message| {
-        vote_in(message).is_some_and(|(vote, _)| {
-            matches!(vote.kind, VoteKind::Notarize { .. })
-                && leaders::leader(SHARD, vote.view) == from
-        })
+    let gaps_ms = gaps_ms(&heard);
+    assert!(gaps_ms.len() >= 30 && gaps_ms.iter().all(|&it| it == 30), "{gaps_ms:?}");
+}
+
+/// Replica 2 shows its block only to replica 3, which builds on it, and so does replica 4 on that if it can.
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_early_block_loses_its_parent_keeps_its_turn_with_a_second() {
+    let limits = Limits { bench_ms: 0, ..Limits::default() };
+    let mut shard = Shard::with(ROUND_TRIP_MS, limits, Arc::new(MemoryStore::default())).await;
+    keep_busy(&mut shard, 25 * INTERVAL_MS).await;
+    let seen = Arc::new(Mutex::new((BTreeSet::new(), BTreeSet::new())));
+    let noted = seen.clone();
+    shard.wires.tap(move |_, from, to, message| {
+        let (blocks, given_up) = &mut *noted.lock().unwrap();
+        if let (3, PeerMessage::Proposal(header)) = (from, message) {
+            blocks.insert((header.view, header.view - header.parent_view));
+        }
+        let vote = vote_in(message).filter(|(vote, _)| vote.kind == VoteKind::Nullify);
+        given_up.extend(vote.map(|(vote, _)| leaders::leader(SHARD, vote.view)));
+        from != 2 || to == 3 || !matches!(message, PeerMessage::Plan(_) | PeerMessage::Proposal(_))
     });
-    assert!(votes.len() >= 20);
-    assert_eq!(proposals(&heard), votes);
+    keep_busy(&mut shard, 50 * INTERVAL_MS).await;
+    let (blocks, given_up) = &*seen.lock().unwrap();
+    let twice = blocks.iter().filter(|&&(view, step)| step == 1 && blocks.contains(&(view, 2)));
+    assert!(twice.count() >= 3, "{blocks:?}");
+    assert_eq!(*given_up, [2].into());
 }
 
 /// Each of seven shards loses the same replica at another point of the rotation, and no link closes.

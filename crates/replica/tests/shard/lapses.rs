@@ -50,11 +50,11 @@ async fn slow_shard(queue_weight: u32) -> Shard {
     shard
 }
 
-/// Sends 20,000 legs a second. Returns the first payroll of each tenth of a second.
+/// Sends 40,000 legs a second. Returns the first payroll of each tenth of a second.
 async fn flood(shard: &mut Shard, length: Duration) -> Vec<SignedRequest> {
     let mut firsts = Vec::new();
     for _ in 0..length.as_millis() / 100 {
-        let payrolls = [(); 20].map(|()| shard.transfer(shard.wires.true_date_ms(), 99));
+        let payrolls = [(); 40].map(|()| shard.transfer(shard.wires.true_date_ms(), 99));
         let (wires, start_by_ms) = (&shard.wires, deadline_ms(shard));
         firsts.push(payrolls[0].clone());
         shard.ask_all(&ToReplica::Frames(wires.keyring.frames(
@@ -89,7 +89,7 @@ async fn a_withdrawal_waits_behind_no_flood_of_its_own_cooperative() {
     flood(&mut shard, MS * 2_000).await;
     let withdrawal =
         SignedRequest::from(shard.transfer(shard.wires.true_date_ms(), 1).request.withdrawal());
-    let payrolls = [(); 20].map(|()| shard.transfer(shard.wires.true_date_ms(), 999));
+    let payrolls = [(); 40].map(|()| shard.transfer(shard.wires.true_date_ms(), 999));
     shard.submit(payrolls);
     shard.ask_all(&ToReplica::Withdrawals(shard.wires.frames([withdrawal.clone()])));
     flood(&mut shard, MS * 700).await;

@@ -98,9 +98,18 @@ impl<'a> Fleet<'a> {
                     (*pauses, *disk) = (None, disk.lose_power(rng));
                     *marker = MemoryMarker::new(self.sites.clock(Peer::Replica(id)));
                 }
-                Health::CutOff | Health::Sound => {}
+                Health::CutOff | Health::Starved | Health::Sound => {}
             }
         });
+        // All replicas of a machine draw the same pauses.
+        let mut rng = ChaCha8Rng::seed_from_u64(at_us);
+        while health == Health::Starved && time.now() < end {
+            let [stolen, left] =
+                [100_000, 150_000].map(|us| Duration::from_micros(rng.random_range(0..us)));
+            let until = end.min(time.now() + stolen);
+            self.on_machine(id, |it| it.pauses.iter().for_each(|pauses| _ = pauses.send(until)));
+            time.sleep_until(end.min(until + left)).await;
+        }
         time.sleep_until(end).await;
         self.on_machine(id, |machine| match machine.pauses {
             Some(_) => self.sites.set_health(id, Health::Sound),

@@ -359,15 +359,15 @@ impl fmt::Display for Timed {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let Geography { round_trip_ms, sites, regions, .. } = self.geography;
         let round_trip_ms = if regions { "10 to 70".to_owned() } else { round_trip_ms.to_string() };
-        let Latency { count, failed, p50, p99, p999, max } = self.latency_ms;
+        let Latency { count, failed, p50, p98, p99, p999, max } = self.latency_ms;
         writeln!(
             f,
             "{count} transfers, {failed} failed, on {} shards in {sites} sites {round_trip_ms} ms \
              apart, with a block every {} ms",
             self.size.shards, self.timing.block_interval_ms
         )?;
-        let [p50, p99, p999, max] = [p50, p99, p999, max].map(Milliseconds);
-        write!(f, "p50 {p50}, p99 {p99}, p99.9 {p999}, longest {max}")?;
+        let [p50, p98, p99, p999, max] = [p50, p98, p99, p999, max].map(Milliseconds);
+        write!(f, "p50 {p50}, p98 {p98}, p99 {p99}, p99.9 {p999}, longest {max}")?;
         if let Some((median_ms, round_trips)) =
             self.cross_shard_latency_ms.p50.zip(self.cross_shard_round_trips)
         {

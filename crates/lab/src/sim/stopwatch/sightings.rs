@@ -9,7 +9,7 @@
 //! and [`Sightings::transfers_in`] know the messages.
 
 use std::{
-    collections::{BTreeMap, HashMap},
+    collections::{BTreeMap, HashMap, HashSet},
     mem::{self, Discriminant},
     sync::Arc,
     time::Duration,
@@ -18,11 +18,11 @@ use std::{
 use bytes::Bytes;
 use tallyport_net::Peer;
 use tallyport_protocol::{
-    Batch, Delivery, Digest, Frame, Inputs, Message, Network, ReplicaId, ShardId, Ticket, decode,
-    leaders,
+    Batch, Delivery, Digest, Frame, Inputs, Message, Network, ReplicaId, ShardId, Ticket, VoteKind,
+    decode, leaders,
     wire::{ToClient, ToReplica},
 };
-use tallyport_replica::messages::{Channel, PeerMessage};
+use tallyport_replica::messages::{Channel, PeerMessage, read_vote};
 
 use super::path::{Stage, Step};
 
@@ -91,7 +91,11 @@ pub struct Sightings {
     tickets: HashMap<(ShardId, ShardId, Ticket), Digest>,
     /// Each replica's latest plan, until its header tells the height.
     plans: HashMap<ReplicaId, Proposal>,
-    /// By shard and height. The proposal of the latest view is taken for the final one.
+    /// By shard, height and view.
+    proposals: BTreeMap<(ShardId, u64, u64), Proposal>,
+    /// The views in which anyone has voted to finalize.
+    notarized: HashSet<(ShardId, u64)>,
+    /// By shard and height, filled by [`Self::take`]. The latest notarized proposal is taken for the final one.
     blocks: BTreeMap<(ShardId, u64), Proposal>,
     proofs: HashMap<Digest, BTreeMap<ShardId, Proof>>,
     /// The name of each kind of message in streams, and how many were sent.
@@ -114,6 +118,8 @@ impl Sightings {
             submitted,
             tickets,
             plans,
+            proposals: BTreeMap::new(),
+            notarized: HashSet::new(),
             blocks,
             proofs,
             messages,
@@ -184,7 +190,10 @@ impl Sightings {
                     let place = (passage.to, from.shard, block.finality.header().height);
                     self.relayed.entry(place).or_insert(passage.sent);
                 }),
-                Ok(PeerMessage::Engine(Channel::Votes, _)) => {
+                Ok(PeerMessage::Engine(Channel::Votes, bytes)) => {
+                    let vote = read_vote(from.shard, &bytes).map(|(_, vote, _)| vote);
+                    let vote = vote.filter(|it| matches!(it.kind, VoteKind::Finalize { .. }));
+                    self.notarized.extend(vote.map(|it| (from.shard, it.view)));
                     self.votes.insert(from, passage.sent);
                 }
                 // A plan goes to six peers, and is noted once.
@@ -196,12 +205,10 @@ impl Sightings {
                     );
                 }
                 Ok(PeerMessage::Proposal(header)) => {
-                    let place = (from.shard, header.height);
-                    let earlier = self.blocks.get(&place).map(|it| it.view);
+                    let place = (from.shard, header.height, header.view);
                     // A liar's latest plan may be for any view at all.
-                    let is_news = |it: &Proposal| it.view == header.view && Some(it.view) > earlier;
-                    let proposal = self.plans.remove(&from).filter(is_news);
-                    self.blocks.extend(proposal.map(|it| (place, it)));
+                    let proposal = self.plans.remove(&from).filter(|it| it.view == header.view);
+                    self.proposals.extend(proposal.map(|it| (place, it)));
                 }
                 _ => {}
             },
@@ -210,12 +217,18 @@ impl Sightings {
 
     /// The view of a shard's highest proposal.
     pub fn latest_view(&self, shard: ShardId) -> u64 {
-        self.blocks.range((shard, 0)..=(shard, u64::MAX)).next_back().map_or(0, |(_, it)| it.view)
+        let mut its = self.proposals.range((shard, 0, 0)..=(shard, u64::MAX, u64::MAX));
+        its.next_back().map_or(0, |(_, it)| it.view)
     }
 
     /// Takes out all that has been noted, ready to be traced.
     pub fn take(&mut self) -> Self {
         let mut all = mem::replace(self, Self::new(self.network.clone()));
+        for ((shard, height, view), proposal) in mem::take(&mut all.proposals) {
+            if all.notarized.contains(&(shard, view)) {
+                all.blocks.insert((shard, height), proposal);
+            }
+        }
         for (&(shard, height), block) in &all.blocks {
             for &parcel in &block.parcels {
                 let contents = all.journeys.get(&(shard, parcel)).map(|it| &it.contents);

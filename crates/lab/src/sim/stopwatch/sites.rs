@@ -80,6 +80,8 @@ pub enum Health {
     Sound,
     /// Its kernel still takes frames.
     Paused,
+    /// It stands still again and again, and its kernel does not.
+    Starved,
     /// Its kernel refuses connections.
     Killed,
     /// Nothing answers.

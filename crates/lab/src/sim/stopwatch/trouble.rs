@@ -25,7 +25,7 @@ pub struct Trouble {
     /// What to do to single replicas; any but `amnesia` and `mayhem`, and a liar has no twin
     #[arg(long, value_name = "NAME")]
     pub faults: Option<Faults>,
-    /// The only strategies that colluders follow [default: all]
+    /// The only strategies that colluders follow [default: all that are brief]
     #[arg(long, value_name = "NAME,...", value_delimiter = ',')]
     pub strategies: Vec<Strategy>,
     /// What to do to machines, of which a site has four. Each gets an equal part of the run, in turn
@@ -59,6 +59,8 @@ pub enum Mishap {
     SiteCut,
     /// Every replica's machine loses power at once.
     Blackout,
+    /// A machine's host takes its processor away for two fifths of the time, up to 100 ms at once.
+    Steal,
 }
 
 /// One replica's part in the trouble. The fields are those of a [`Strike`](crate::faults::Strike).
@@ -95,6 +97,8 @@ impl Trouble {
         let mut cast = self.faults.map(|it| it.liars(shards, seed)).unwrap_or_default();
         for role in cast.values_mut().filter(|_| !self.strategies.is_empty()) {
             role.plot.strategies.retain(|it| self.strategies.contains(it));
+            let sly = Strategy::sly().into_iter().filter(|it| self.strategies.contains(it));
+            role.plot.strategies.extend(sly);
         }
         cast
     }
@@ -126,6 +130,7 @@ impl Trouble {
             let (health, groups) = match mishap {
                 Mishap::PowerCut => (Health::Unpowered, sites * MACHINES_PER_SITE),
                 Mishap::Pause => (Health::Paused, sites * MACHINES_PER_SITE),
+                Mishap::Steal => (Health::Starved, sites * MACHINES_PER_SITE),
                 Mishap::SiteCut => (Health::CutOff, sites),
                 Mishap::Blackout => (Health::Unpowered, 1),
             };

@@ -34,7 +34,8 @@ use std::{
 
 use tallyport_net::Clock;
 use tallyport_protocol::{
-    Certificate, Digest, Network, REPLICAS, ReplicaId, SignedVote, Vote, VoteKind, leaders, term,
+    Certificate, Digest, Network, REPLICAS, ReplicaId, SignedVote, Vote, VoteKind, Voting, leaders,
+    term,
 };
 
 pub(crate) use self::calls::Call;
@@ -86,8 +87,8 @@ pub(crate) struct Engine {
     calls: Calls,
     fetching: Fetching,
     pairing: Pairing,
-    /// The latest view whose block has come ahead of its leader's vote, and that block.
-    shown: Option<(u64, Proposal)>,
+    /// The latest view whose block has come ahead of its leader's vote, that block, and its parent.
+    shown: Option<(u64, Proposal, Digest)>,
     /// The latest view for which it has asked to propose or verify, and the view of that block's parent.
     asked: (u64, u64),
     /// Whether anything has happened that may let it ask.
@@ -191,12 +192,22 @@ impl Engine {
         self.pairing.hold().is_some()
     }
 
+    /// Whether a block leaves before its leader's vote, and gets votes without that. It saves a sync, and costs packets.
+    pub fn do_blocks_go_ahead(&self) -> bool {
+        self.pairs_votes() || self.setup.network.timing().voting == Voting::Broadcast
+    }
+
     /// Takes the block that the present view's leader has sent.
-    pub fn take_proposal(&mut self, parent_view: u64, block: Digest) {
-        if self.shown.is_none_or(|(view, _)| view < self.view()) && self.pairs_votes() {
-            (self.shown, self.has_news) =
-                (Some((self.view(), Proposal { parent_view, block })), true);
+    pub fn take_proposal(&mut self, (parent_view, parent): (u64, Digest), block: Digest) {
+        if self.do_blocks_go_ahead() && self.leader() != self.setup.me.index {
+            let shown = Some((self.view(), Proposal { parent_view, block }, parent));
+            self.has_news |= mem::replace(&mut self.shown, shown) != shown;
         }
+    }
+
+    /// The latest block that one of the present view may follow.
+    pub fn best_parent(&self) -> Option<Digest> {
+        self.voter.best_parent().map(|(_, block)| block)
     }
 
     /// Whether this is a question whose answer it has no more use for.
@@ -413,7 +424,11 @@ impl Engine {
             Some(VoteKind::Notarize { parent_view, block }) => {
                 Some(Proposal { parent_view, block })
             }
-            _ => self.shown.filter(|it| it.0 == view).map(|(_, proposal)| proposal),
+            // Its parent may be an early block that has been replaced, and then it will be too.
+            _ => self.shown.filter(|it| it.0 == view).and_then(|(_, proposal, parent)| {
+                let known = self.voter.parent_in(proposal.parent_view);
+                known.is_none_or(|it| it == parent).then_some(proposal)
+            }),
         })
     }
 

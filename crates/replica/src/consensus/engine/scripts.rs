@@ -311,7 +311,7 @@ async fn a_vote_that_is_held_does_not_leave_and_shares_the_next_votes_sync() {
     it.engine.pairing.saved(Syncs { count: 1, time: Duration::from_secs(1) });
     it.show(notarize(1, 0, 1));
     assert_eq!(it.votes().await, [notarize(1, 0, 1)]);
-    it.engine.take_proposal(1, Digest([2; 32]));
+    it.engine.take_proposal((1, Digest([1; 32])), Digest([2; 32]));
     assert_eq!(it.votes().await, [finalize(1, 0, 1), notarize(2, 1, 2)]);
     assert_eq!(it.engine.setup.journal.syncs(Duration::ZERO).count, 2);
     assert_eq!(it.restarted(0).await.votes().await, [notarize(2, 1, 2)]);
@@ -339,7 +339,7 @@ async fn either_way_it_leaves_only_once_a_power_cut_cannot_take_it() {
         assert_eq!(it.votes().await, []);
         assert!(it.engine.calls.held_until().is_some());
         if is_paired {
-            it.engine.take_proposal(1, Digest([2; 32]));
+            it.engine.take_proposal((1, Digest([1; 32])), Digest([2; 32]));
         } else {
             it.retry().await;
         }

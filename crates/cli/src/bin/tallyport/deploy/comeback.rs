@@ -6,11 +6,14 @@
 use std::time::Duration;
 
 use futures::FutureExt;
-use tallyport_protocol::{REPLICAS, leaders::MAX_BENCHED_ROTATIONS};
+use tallyport_protocol::REPLICAS;
 use tokio::time::{Instant, sleep, timeout_at};
 
 pub const USUAL_TIMEOUT: Duration = Duration::from_secs(120);
 pub const ASKING_PAUSE: Duration = Duration::from_millis(100);
+
+/// A leader sits out a minute, which is fewer rotations than this in a quiet shard. In a busy one the usual timeout covers it.
+const MAX_BENCHED_ROTATIONS: u64 = 128;
 
 /// A correct replica can lose any one of them.
 const TURNS: u64 = 3;
