@@ -45,6 +45,8 @@ The p99 is that of the median second. The worst second was 3,240 ms before, when
 - **This history flatters the old version.** Its rosters held all 480,000 ids, so it proved each segment only once. With millions it answered 6 to 17 a second. The new path keeps nothing of a segment in which it finds its id, but for the last few blocks.
 - **Two rates fell.** Balances have a third of a replica's loop where they had half, and one replica gets nearly all of them. Unused ids are probably bound by the gateway's 64 places, each of which now waits 100 ms or asks five replicas in turn.
 - The changes were not measured one by one. On a busy machine the archive's and the scheduler's changes, with a first version of the others, gave 117 lookups a second. Slow answers were asked again after 320 ms and left the gateway's count after 500 ms, which multiplied the work. With 1 s and 2 s, less decoding and a less busy machine it was 1,007.
+- **An id first counted as old after 3 s,** as in the runs above, and now does after 15 s. At 3 s the two delays fell on payers who were still within the promised 10 s, and the simulator's seed 122095 on slow disks left transfers without an outcome.
+  That seed is close to its limit: it passed without either delay, and failed again when only the spreading was taken out.
 
 ## The limit
 

@@ -90,7 +90,7 @@ pub use keeping::Keeper;
 pub use key::{IdempotencyKey, Key, KeyError};
 pub use once::OnceRecords;
 pub use pulse::{PULSE_PATIENCE, Pulse, PulseWatch};
-pub use ration::{Portion, Ration};
+pub use ration::{OLD_ID_MS, Portion, Ration};
 pub use reservations::Reservations;
 pub use resumes::Remembered;
 pub use seen::Seen;

@@ -6,6 +6,10 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 
 use crate::Clock;
 
+/// An id is *old* once the promised time has passed for it, with some to spare. Only then may its lookup be delayed to
+/// save work, since until then its payer may be waiting.
+pub const OLD_ID_MS: u64 = 15_000;
+
 /// So many places, which readers get in the order of their coming.
 pub struct Ration {
     places: Semaphore,

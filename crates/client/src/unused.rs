@@ -9,7 +9,7 @@ use std::time::Duration;
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use tallyport_protocol::{Network, QUORUM, RequestKey};
 
-use crate::{Client, Decided, Error};
+use crate::{Client, Decided, Error, OLD_ID_MS};
 
 /// The pause before a replica that is behind is asked again.
 const LAG_PAUSE: Duration = Duration::from_millis(100);
@@ -17,9 +17,8 @@ const LAG_PAUSE: Duration = Duration::from_millis(100);
 /// How often one that has not said yes is asked. It may have been away, or not yet voting.
 const ROUND: Duration = Duration::from_secs(2);
 
-/// An id that is older than this is rarely unused. Its lookup asks one replica, and has a head start on the
+/// An old id is rarely unused. Its lookup asks one replica, and has a head start on the
 /// question whether it is unused, which goes to all seven.
-const OLD_MS: u64 = 3_000;
 const HEAD_START: Duration = Duration::from_millis(100);
 
 /// Ends a lookup when its caller is answered, or leaves. No replica answers that of an unused id, so it
@@ -44,7 +43,7 @@ impl Client {
         let _search = Search(self, key);
         let is_unused = async {
             let clock = &self.shared.clock;
-            if key.id.time_ms().saturating_add(OLD_MS) < clock.unix_ms() {
+            if key.id.time_ms().saturating_add(OLD_ID_MS) < clock.unix_ms() {
                 clock.sleep_until(clock.elapsed() + HEAD_START).await;
             }
             self.is_unused_as_of(key, height).await

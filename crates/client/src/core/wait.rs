@@ -33,7 +33,7 @@ use super::{
     visits::LINKS,
 };
 use crate::{
-    Decided, Error,
+    Decided, Error, OLD_ID_MS,
     clock::{Moment, on_tick},
 };
 
@@ -162,7 +162,7 @@ impl Wait {
     /// lookups each replica takes its part of those, and is given longer. Asking others soon would multiply the work.
     pub fn look_up(&mut self, now: Moment, many: bool, routes: &mut Routes) {
         let (home, id_ms) = (self.home, self.key.id.time_ms());
-        let is_old = Duration::from_millis(routes.date_ms(now).saturating_sub(id_ms)) > RECENT;
+        let is_old = routes.date_ms(now).saturating_sub(id_ms) > OLD_ID_MS;
         let reader = (many && is_old).then(|| routes.reader_of(now, home, id_ms / 1_000)).flatten();
         for replica in
             reader.map_or(routes.followed(home), |it| [Some(it), None]).into_iter().flatten()

@@ -89,9 +89,6 @@ const READERS_IN_LINE: usize = 32;
 const SEARCHES: usize = 64;
 const SEARCH_PATIENCE: Duration = Duration::from_secs(2);
 
-/// Ids that are younger than this have as many places of their own, since their payers may be asking.
-const RECENT_MS: u64 = 15_000;
-
 /// How many repeats a gateway that is short of CPU takes up at once, in place of refusing them.
 const SPARED_REPEATS: usize = 1_024;
 
@@ -152,7 +149,7 @@ pub struct Dispatcher {
     timekeeper: Timekeeper,
     lanes: Lanes,
     readers: Semaphore,
-    /// Those for recent ids, and those for old ones.
+    /// Those for recent ids, whose payers may be asking, and those for old ones.
     searches: [Ration; 2],
     repeats: Arc<Semaphore>,
     vigils: Vigils,
@@ -352,7 +349,7 @@ impl Dispatcher {
     ) -> Result<Option<Arc<Record>>, Refusal> {
         let mut case = self.cases().get(id);
         if case.is_none() {
-            let is_old = id.time_ms().saturating_add(RECENT_MS) < self.clock.unix_ms();
+            let is_old = id.time_ms().saturating_add(client::OLD_ID_MS) < self.clock.unix_ms();
             let turn = self.searches[usize::from(is_old)].take();
             let turn = self.by(self.after(SEARCH_PATIENCE, deadline), turn).await;
             let turn = turn.ok_or_else(|| {
