@@ -32,7 +32,7 @@ pub fn key(seed: u8) -> SecretKey {
 }
 
 /// Names a council, whose only member has key 7.
-fn founding(stage: &Stage, round: u32) -> Signed<Amendment> {
+pub fn founding(stage: &Stage, round: u32) -> Signed<Amendment> {
     let network = &stage.shards.network;
     let cooperatives = (0..network.manifest().cooperatives.len() as u32).map(CooperativeId);
     let limits =

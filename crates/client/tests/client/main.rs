@@ -14,6 +14,7 @@ mod keeping;
 mod keys;
 mod lapses;
 mod long_proofs;
+mod moves;
 mod outages;
 mod pulse;
 mod reads;

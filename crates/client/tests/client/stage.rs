@@ -12,8 +12,8 @@ use rand::{SeedableRng, rngs::StdRng};
 use tallyport_client::{Client, Config, Credentials, TokioClock};
 use tallyport_net::{Event, Links, MAX_CLIENT_FRAME_BYTES, Peer};
 use tallyport_protocol::{
-    AccountId, Action, Amount, CertifiedBooks, CooperativeId, Frame, Leg, ReplicaId, ShardId,
-    SignedRequest, Transfer, decode, encode,
+    AccountId, Action, Amount, CertifiedBooks, CooperativeId, Frame, Leg, LiveNetwork, ReplicaId,
+    ShardId, SignedRequest, Transfer, decode, encode,
     wire::{ToClient, ToReplica},
 };
 use tokio::{sync::mpsc, task::JoinHandle, time::Instant};
@@ -94,6 +94,8 @@ impl Links for Wires {
 /// Replicas tell the time, and say nothing else unless they are told to or given a script.
 pub struct Stage {
     pub client: Client,
+    /// The client's own, by which a test amends it.
+    pub network: LiveNetwork,
     pub shards: Shards,
     pub driver: JoinHandle<()>,
     wires: Wires,
@@ -126,11 +128,19 @@ impl Stage {
             Clock { shards: shards.clone(), began: Instant::now(), leapt_ms: 0, tips: [].into() };
         let replicas = Replicas { clock: Some(clock), ..Replicas::default() };
         let wires = Wires { replicas: Mutex::new(replicas).into(), events: sender };
-        let (network, rng) = (shards.network.clone(), StdRng::seed_from_u64(seed));
+        let (network, rng) =
+            (LiveNetwork::from(shards.network.clone()), StdRng::seed_from_u64(seed));
         let clock = TokioClock::default();
-        let (client, driver) =
-            Client::over(network, credentials, config, wires.clone(), events.into(), clock, rng);
-        Self { client, shards, driver: tokio::spawn(driver), wires }
+        let (client, driver) = Client::over(
+            network.clone(),
+            credentials,
+            config,
+            wires.clone(),
+            events.into(),
+            clock,
+            rng,
+        );
+        Self { client, network, shards, driver: tokio::spawn(driver), wires }
     }
 
     /// A transfer from cooperative 0 to each of these.

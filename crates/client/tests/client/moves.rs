@@ -1,0 +1,107 @@
+//! Whose word counts for a cooperative that has moved.
+
+use tallyport_protocol::{
+    AccountId, Amendment, Change, CooperativeId, Header, Outcome, Reason, STAY_HEIGHTS, ShardId,
+    Signed, SignedRequest, Stamp, term,
+    wire::{ToClient, ToReplica},
+};
+use tokio::spawn;
+
+use crate::{
+    epochs::{founding, key},
+    shards::{Block, Shards},
+    stage::{HOME, Stage, still_waits},
+};
+
+const MOVER: CooperativeId = CooperativeId(0);
+const NEW_HOME: ShardId = ShardId(1);
+const DECLINED: Outcome = Outcome::Aborted { reason: Reason::InsufficientFunds, leg: 0 };
+
+/// A stage in format 3.
+fn stage() -> Stage {
+    let stage = Stage::new();
+    let founded = stage.shards.network.amended(founding(&stage, 0).into()).unwrap();
+    stage.network.adopt(&founded.into());
+    amend(&stage, Change::Format { format: 3 });
+    stage
+}
+
+fn amend(stage: &Stage, change: Change) {
+    let network = &stage.network;
+    let signed = Signed::by(Amendment::after(network, 0, vec![change]), network, &[key(7)]);
+    network.adopt(&network.amended(signed.unwrap().into()).unwrap().into());
+}
+
+/// Returns the last epoch before the move.
+fn move_to(stage: &Stage, to: ShardId) -> u32 {
+    amend(stage, Change::Copy { cooperative: MOVER, to });
+    amend(stage, Change::Move { cooperative: MOVER });
+    // The client looks at its network when it next hears anything.
+    stage.say(HOME.replica(0), ToClient::Witnessed);
+    stage.client.network().epoch() - 1
+}
+
+/// Has a shard certify an outcome in some epoch.
+fn say(stage: &Stage, (shard, epoch): (ShardId, u32), request: &SignedRequest, outcome: Outcome) {
+    let network = stage.client.network().at(epoch).unwrap();
+    let then = Shards { network: network.clone().into(), ..stage.shards.clone() };
+    let Block { mut finality, proofs } =
+        stage.shards.block(shard, epoch.into(), &[then.decision(request, outcome)]);
+    let view = term::first_view(network.term_epoch(shard)) + u64::from(epoch);
+    finality.certified =
+        then.certify(Header { stamp: Stamp::under(network), view, ..finality.certified.header });
+    stage.say(shard.replica(epoch as u8 % 2), Block { finality, proofs });
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_open_request_goes_to_the_new_home_and_only_a_home_of_its_time_can_abort_it() {
+    let stage = stage();
+    let request = stage.transfer(&[3]);
+    let call = spawn(stage.client.submit(request.clone()));
+    assert!(stage.heard_after(200).await.submitted(&request).iter().all(|it| it.shard == HOME));
+    let before = move_to(&stage, NEW_HOME);
+    let asked = stage.heard_after(500).await.submitted(&request);
+    assert!(!asked.is_empty() && asked.iter().all(|it| it.shard == NEW_HOME), "{asked:?}");
+
+    for stranger in [(HOME, before + 1), (NEW_HOME, before)] {
+        say(&stage, stranger, &request, DECLINED);
+        assert!(still_waits(&call).await);
+    }
+    // The payee has stayed behind, so the transfer now crosses shards.
+    for shard in [NEW_HOME, HOME] {
+        assert!(still_waits(&call).await);
+        say(&stage, (shard, before + 1), &request, Outcome::Committed);
+    }
+    assert_eq!(call.await.unwrap().unwrap().outcome(), Outcome::Committed);
+    assert_eq!(stage.client.height_of(MOVER), STAY_HEIGHTS + u64::from(before) + 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_commit_from_before_the_move_needs_the_shards_of_its_time() {
+    let stage = stage();
+    let request = stage.transfer(&[2]);
+    let call = spawn(stage.client.submit(request.clone()));
+    let before = move_to(&stage, ShardId(2));
+    // Payer and payee now share a shard, whose credit is no decision of home's.
+    for shard in [ShardId(2), HOME] {
+        assert!(still_waits(&call).await);
+        say(&stage, (shard, before), &request, Outcome::Committed);
+    }
+    assert!(still_waits(&call).await);
+    assert!(stage.heard_after(50).await.looked_up(&request).iter().any(|it| it.shard.0 == 2));
+    say(&stage, (ShardId(2), before), &request, Outcome::Committed);
+    assert_eq!(call.await.unwrap().unwrap().heights().len(), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_balance_from_an_earlier_stay_on_the_same_shard_is_refused() {
+    let (stage, account) = (stage(), AccountId::new(0, 3));
+    let balance = stage.shards.balance(account, 5);
+    stage.script(move |_, message| {
+        let ToReplica::Read { serial, .. } = message else { return None };
+        Some(ToClient::Balance(*serial, balance.clone()))
+    });
+    assert!(stage.client.balance(account).await.is_ok());
+    [NEW_HOME, HOME].into_iter().for_each(|to| _ = move_to(&stage, to));
+    assert!(stage.client.balance(account).await.is_err());
+}
