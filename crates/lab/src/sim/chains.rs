@@ -38,6 +38,8 @@ pub struct Chains {
     network: Arc<Network>,
     pub epochs: Epochs,
     pub moves: Moves,
+    /// When a move last reached another stage.
+    last_move_step: Duration,
     findings: Findings,
     time: Time,
     /// The host that has the true date.
@@ -84,6 +86,7 @@ impl Chains {
                 .collect(),
             epochs: Epochs::new(network.clone()),
             moves: Moves::default(),
+            last_move_step: Duration::ZERO,
             network,
             findings,
             time: time.clone(),
@@ -228,6 +231,9 @@ impl Chains {
         let decisions = ledger.finalize(draft).list;
         let stage = self.moves.stage(&self.epochs.latest);
         let brought_ms = self.moves.follow(ledger, step_ms, &self.findings)?;
+        if stage != self.moves.stage(&self.epochs.latest) {
+            self.last_move_step = self.time.now();
+        }
         super::bookings::check(&parent, header, brought_ms)?;
         if ledger.settled().fence().is_some_and(|it| Some(it) != fence.as_ref()) {
             stage.iter().for_each(|it| self.findings.reached(it.fence()));
@@ -361,13 +367,10 @@ impl Chains {
         self.nonces.get(nonce).copied()
     }
 
-    /// When a shard last took a request whose id was fresh.
+    /// When a shard last took a request whose id was fresh, or a further step of a move.
     pub fn last_start(&self) -> Duration {
-        self.shards
-            .iter()
-            .filter_map(|chain| chain.starts.last().copied())
-            .max()
-            .unwrap_or_default()
+        let starts = self.shards.iter().filter_map(|chain| chain.starts.last().copied());
+        starts.fold(self.last_move_step, Duration::max)
     }
 
     /// The longest part of this time in which none of these shards took such a request.

@@ -169,7 +169,7 @@ fn has_new_keys(network: &Network, id: CooperativeId) -> bool {
 }
 
 /// How far a move has got.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Stage {
     Copy,
     Pause,

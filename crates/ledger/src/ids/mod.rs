@@ -157,6 +157,11 @@ impl Turnover {
     pub fn removed(&self) -> &[RequestId] {
         &self.removed
     }
+
+    /// Those of them that it put on the back again.
+    pub fn requeued(&self) -> &[RequestId] {
+        &self.requeued
+    }
 }
 
 impl Tally {

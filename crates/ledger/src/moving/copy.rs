@@ -226,7 +226,10 @@ impl Books {
                 if removed.len() > *sent as usize { removed.to_vec() } else { Vec::new() };
             *sent = sent.saturating_sub(removed.len() as u32);
             let next = out.pass(sent, tally.count(), id_bytes);
-            ids.extend(block.ids.of(queue.at(slot)).after(next.start as usize).take(next.len()));
+            let queued = block.ids.of(queue.at(slot));
+            // Ids of a wrong date go round the queue in every block until that date comes.
+            let is_new = |id: &RequestId| !turnover.requeued().contains(id);
+            ids.extend(queued.after(next.start as usize).take(next.len()).filter(is_new));
             out.send_all(&ids, id_bytes, |it| Piece::Ids(queue, it));
             has_all_ids &= *sent == tally.count() && cursor.is_at_end();
         }

@@ -38,6 +38,9 @@ use crate::{Ledger, books::Books, commit::Execution, stream::Stream};
 /// How long the source waits for the answers to its first try.
 const PATIENCE_MS: u64 = 1_000;
 
+/// Or it waits for so many of its own blocks, if they are slow. A try is three hops between shards, each of up to two blocks.
+const PATIENCE_BLOCKS: u64 = 8;
+
 /// How much longer it waits after each failure.
 const MORE_PATIENCE_MS: u64 = 500;
 
@@ -63,6 +66,8 @@ pub(crate) struct Pauses {
     awaited: BTreeSet<CooperativeId>,
     /// The elapsed time at which its own try ends, or else its rest.
     deadline_ms: u64,
+    /// How long that rest is.
+    rest_ms: u64,
 }
 
 #[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
@@ -102,8 +107,9 @@ fn names(request: &Request, test: impl Fn(CooperativeId) -> bool) -> bool {
     test(request.key.submitter) || legs.any(|leg| test(leg.account.cooperative))
 }
 
-fn patience_ms(attempt: Try) -> u64 {
-    (PATIENCE_MS + MORE_PATIENCE_MS * u64::from(attempt.failures)).min(MOST_PATIENCE_MS)
+fn patience_ms(attempt: Try, parent: &Header) -> u64 {
+    let first_ms = PATIENCE_MS.max(PATIENCE_BLOCKS * u64::from(parent.beat_ms));
+    (first_ms + MORE_PATIENCE_MS * u64::from(attempt.failures)).min(MOST_PATIENCE_MS)
 }
 
 impl Pauses {
@@ -135,9 +141,8 @@ impl Pauses {
         if parent.epoch() == network.epoch() {
             return Vec::new();
         }
-        let has_moved = |&id: &CooperativeId| matches!(network.stays(id), [_, .., present] if present.epoch > parent.epoch());
         let all = (0..network.manifest().cooperatives.len() as u32).map(CooperativeId);
-        let moved = Vec::from_iter(all.filter(has_moved));
+        let moved = Vec::from_iter(all.filter(|&it| network.has_moved_since(it, parent.epoch())));
         (self.latest, self.pause) = (None, None);
         self.markers.clear();
         self.awaited.extend(&moved);
@@ -336,12 +341,14 @@ impl Execution<'_> {
         };
         let (cooperatives, booked_ms) = (Vec::from_iter(amendment.moved()), parent.booked_ms());
         books.added.pauses.begin(attempt, self.shard, cooperatives.clone(), booked_ms);
-        books.added.pauses.deadline_ms = now_ms + patience_ms(attempt);
+        let patience_ms = patience_ms(attempt, parent);
+        books.added.pauses.deadline_ms = now_ms + patience_ms;
+        books.added.pauses.rest_ms = REST_FACTOR * patience_ms;
         books.tell_all(self.shard, &Pausing::Pause { attempt, cooperatives, booked_ms });
     }
 
     fn call_off(&mut self, attempt: Try) {
-        let rested_ms = self.books.timers.elapsed_ms() + REST_FACTOR * patience_ms(attempt);
+        let rested_ms = self.books.timers.elapsed_ms() + self.books.added.pauses.rest_ms;
         (self.books.added.pauses.pause, self.books.added.pauses.deadline_ms) = (None, rested_ms);
         self.books.tell_all(self.shard, &Pausing::Go(attempt));
     }

@@ -291,6 +291,18 @@ fn whatever_happens_during_a_copy_the_destination_has_the_last_state_and_refuses
 }
 
 #[test]
+fn ids_of_a_wrong_date_are_sent_once_though_they_go_round_their_queue() {
+    let mut world = narrow(10, |it| it.rules.remembered_ids = 1);
+    world.play("wait 3600000 \n send a 1:0=1 -> 1:1=1 \n send b 1:0=1 -> 1:1=1 \n rewind 3600000");
+    world.copy(1, 2).play("deliver 1>2 2>1 \n block 1 1");
+    assert_eq!(world.said(1, 2), []);
+    world.play("wait 3600000").finish_move(1);
+    for name in ["a", "b"] {
+        assert_eq!(world.admission(world.named[name].request.key), Some(Admission::Used));
+    }
+}
+
+#[test]
 fn a_block_copies_the_same_on_top_of_drafts_as_on_top_of_final_blocks() {
     let mut world = narrow(1_500, |_| ());
     world.copy(1, 2);

@@ -167,6 +167,14 @@ fn only_the_source_times_out_and_it_rests_before_it_tries_again() {
 }
 
 #[test]
+fn a_source_whose_blocks_are_slow_waits_longer_but_never_over_three_seconds() {
+    let mut world = copied();
+    world.play("wait 500 \n block 1").begin_pause().play("wait 2999 \n block 1 1 1");
+    assert!(world.are_paused()[1]);
+    assert!(!world.play("wait 1 \n block 1 1 1").are_paused()[1]);
+}
+
+#[test]
 fn an_answer_to_one_try_does_not_count_for_the_next() {
     let mut world = copied();
     world.begin_pause().play("deliver 1>0 1>2 0>2 2>0 \n wait 1000 \n block 1 1 1");

@@ -78,7 +78,8 @@ impl Council<'_> {
             tracing::info!("the council moves {moved:?} from shard {source} in round {round}");
 
             let began = time.now();
-            let patience = rng.random_ratio(1, 3).then(|| millis(rng, 0..1_200));
+            let odds = if self.seats().is_empty() { 4 } else { 2 };
+            let patience = rng.random_ratio(1, odds).then(|| millis(rng, 0..1_200));
             while !is_spent()
                 && patience.is_none_or(|it| time.now() < began + it)
                 && !self.do_dates_disagree(&network, moved)
