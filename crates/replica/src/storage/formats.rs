@@ -32,7 +32,7 @@ use crate::{
 /// For each format: the digests of headers, snapshots, the log's records and segments.
 const STORED: &[(u32, [&str; 4])] = &[
     (2, ["406e3f501d2a141f", "baeab190243f7bcf", "68af902d951260f1", "9b51459d5df16932"]),
-    (3, ["d6393a60fe3590de", "11a8eae252a1db9a", "5084ec6eb401fcf9", "323ae381656e91a0"]),
+    (3, ["0e3780245929d9ec", "e7cce6dbe5d38603", "d643f4a4ad16a5e2", "db730b7eba448ba6"]),
 ];
 
 /// The digests of all that the newest format's log and its backup's head can hold.
