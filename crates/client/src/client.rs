@@ -236,7 +236,13 @@ impl Client {
         self.start(|core, now| core.warm_up(now));
     }
 
-    /// Fails with [`Error::Refused`] if a new request for this would be refused.
+    /// For how long the oldest of a cooperative's requests has waited unsent, and so could yet be refused. It is `None` while
+    /// home has stalled, since nothing is refused for that.
+    pub fn held_for(&self, submitter: CooperativeId) -> Option<Duration> {
+        self.shared.with_core(|core, now| core.held_for(now, submitter))
+    }
+
+    /// Fails with [`Error::Refused`] if a new request for this would be refused at once.
     pub fn check_room(&self, action: &Action) -> Result<(), Error> {
         let submitter = action.first_account()?.cooperative;
         let home =
@@ -251,7 +257,7 @@ impl Client {
             .filter_map(|leg| self.network.shard_of(leg.account.cooperative));
         if self.shared.has_sure_room()
             || self.shared.with_core(|core, now| {
-                core.has_room(now, submitter, shards.filter(|&it| it != home))
+                core.has_room(now, submitter, &Vec::from_iter(shards.filter(|&it| it != home)))
             })
         {
             return Ok(());
@@ -302,7 +308,8 @@ impl Client {
         if has_key { Ok(()) } else { Err(Error::NoKey(submitter)) }
     }
 
-    /// Sends a request, and waits for its certified outcome. If home has no room to start it in time, the
+    /// Sends a request, and waits for its certified outcome. Beyond about a second of home's work it first waits its turn, and is
+    /// [`Error::Refused`] if that does not come in 4 s. If home then does not start it in time, the
     /// client sends its [withdrawal](Request::withdrawal). The outcome is then an abort as expired, which uses up the id.
     ///
     /// The same request may be submitted again at any time, even while it is outstanding, and has
@@ -353,7 +360,8 @@ impl Client {
         self.decide_as(request, false).await
     }
 
-    /// The same for a request that has [found room](Self::check_room). Only [`Config::window`] can still refuse it.
+    /// The same for a request that has [found room](Self::check_room). It waits its turn even if it is a repeat,
+    /// so [`Error::Refused`] says only that this call has sent nothing.
     pub async fn decide_admitted(&self, request: SignedRequest) -> Result<Decided, Error> {
         self.decide_as(request, true).await
     }

@@ -14,7 +14,7 @@ pub struct Config {
     /// How long after it is signed home may still start on a request. At most
     /// [`MAX_LIFETIME_MS`](tallyport_protocol::MAX_LIFETIME_MS).
     pub lifetime: Duration,
-    /// The most requests that one cooperative has outstanding; further ones are refused. It bounds memory.
+    /// The most requests that one cooperative has outstanding, sent or waiting for their turn; further ones are refused. It bounds memory.
     /// With more than the network's `remembered_ids`, an outage of minutes can end some as
     /// [never decided](crate::Error::NeverDecided), which would otherwise be aborted as expired.
     pub window: usize,

@@ -91,7 +91,7 @@ impl Shared {
         left.into_iter().for_each(|(now_ms, it)| state.core.submit(now, now_ms, it));
         let result = act(&mut state, now);
         let mut inbox = self.inbox();
-        inbox.room = state.core.sure_room(now).saturating_sub(inbox.submissions.len());
+        inbox.room = state.core.sure_room().saturating_sub(inbox.submissions.len());
         result
     }
 

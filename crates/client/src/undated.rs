@@ -26,6 +26,10 @@ const LINE: u64 = 1;
 /// A call makes attempts for this long at most. They all have one `until_ms`, which is that much further ahead.
 const CALL_MS: u64 = 3_600_000;
 
+/// An attempt's id ends in this byte, and then [`BRAND_BYTES`] of its key's hash. That leaves it 26 random bits in each millisecond.
+const BRAND_MARK: u8 = 0xA7;
+const BRAND_BYTES: usize = 5;
+
 /// An idempotency key that does not say when it was made.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct UndatedKey(pub(crate) String);
@@ -100,6 +104,20 @@ impl UndatedKey {
         OnceName::of(&("idempotency key", text)).line(LINE)
     }
 
+    /// What all attempts of one key have in common, if this id looks like one. So entries, which have ids and no keys, show which keys
+    /// have probably paid. It is only a hint: one other id in 256 has a brand too.
+    pub fn brand_of(id: RequestId) -> Option<[u8; BRAND_BYTES]> {
+        let (rest, &brand) = id.0.split_last_chunk()?;
+        (rest.last() == Some(&BRAND_MARK)).then_some(brand)
+    }
+
+    fn brand(&self, mut id: RequestId) -> RequestId {
+        let (rest, brand) = id.0.split_at_mut(size_of::<RequestId>() - BRAND_BYTES);
+        brand.copy_from_slice(&self.once_key().name.0[..BRAND_BYTES]);
+        rest[rest.len() - 1] = BRAND_MARK;
+        id
+    }
+
     /// Whether this is an abort that has not spent an undated key. It is no final "no": a repeat may pay, or may have paid.
     pub fn is_retryable(request: &Request, outcome: Outcome) -> bool {
         matches!(outcome, Outcome::Aborted { reason, .. } if reason.is_transient())
@@ -168,7 +186,7 @@ impl Client {
         loop {
             let id =
                 self.shared.with_core(|core, _| core.new_id(date_ms + spent().as_millis() as u64));
-            let attempt = IdempotencyKey::from(id).request(submitter, action.clone());
+            let attempt = IdempotencyKey::from(key.brand(id)).request(submitter, action.clone());
             let fate = send(attempt.with_once(once)).await?;
             let Fate::Decided(own) = &fate else {
                 return Ok(Standing { fate, is_replay: false, ..standing });

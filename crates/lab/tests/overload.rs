@@ -1,7 +1,6 @@
 //! Overload in the simulator, where work takes time and every cooperative has a client of its own.
 
 use clap::Parser;
-use tallyport_known_issue::known_issue;
 use tallyport_lab::{
     sim::overload::{Report, Scenario, Second},
     size::{Account, Size},
@@ -129,7 +128,6 @@ fn each_payroll_that_sixty_clients_send_to_a_slow_shard_is_decided_and_enough_co
 }
 
 #[test]
-#[known_issue(T61)]
 fn as_many_of_them_commit_if_they_have_waited_for_home() {
     let report = play_payrolls(180, "--speed 8000 --from 1 --stall-ms 2500", false);
     let commits = 180 - report.latency_ms.failed;
@@ -145,14 +143,12 @@ fn eighty_such_payrolls_are_decided_in_time() {
 }
 
 #[test]
-#[known_issue(T54)]
 fn the_payrolls_that_sixty_clients_send_to_a_slow_shard_are_decided_in_time() {
     let report = play_payrolls(180, "--speed 8000", true);
     assert_payrolls_in_time(&report, 20);
 }
 
 #[test]
-#[known_issue(T54)]
 fn so_they_are_if_the_clients_have_only_just_started() {
     let report = play_payrolls(180, "--speed 8000", false);
     assert_payrolls_in_time(&report, 20);
@@ -160,7 +156,6 @@ fn so_they_are_if_the_clients_have_only_just_started() {
 
 /// Home stops at 1 s. The payrolls are offered just after it is back, or 1.5 s before.
 #[test]
-#[known_issue(T54)]
 fn so_they_are_if_the_clients_started_while_home_was_stopped() {
     // The wait for home takes 1.5 of the 5 s in which a payroll can start, and so 6 of the 20 commits.
     for (stall_ms, commits) in [(990, 20), (2_500, 14)] {

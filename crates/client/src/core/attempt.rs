@@ -12,7 +12,7 @@ use crate::clock::Moment;
 pub const PATIENCE: Duration = Duration::from_secs(5);
 
 /// A new attempt takes new room in the replicas' queues, so it must move the deadline by this much.
-pub const LEAST_RENEWAL_MS: u64 = 1_500;
+const LEAST_RENEWAL_MS: u64 = 1_500;
 
 /// A withdrawal is wanted however late, so its frame lives long and needs few copies. It leaves room for an error in home's clock.
 const WITHDRAW_WITHIN_MS: u64 = Frame::MAX_LEAD_MS - Frame::START_WITHIN_MS;

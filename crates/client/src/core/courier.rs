@@ -11,7 +11,7 @@
 //! | Has reached f + 1, of which one is correct | To one more replica at doubling intervals, as far as home's [progress](super::progress) allows |
 //! | Would go again, and is half way to its deadline | As a new attempt, to two proposers |
 //! | Was made before an outage of home ended, or its clock leapt | Again at once |
-//! | Has used up its [patience](super::attempt::PATIENCE), or has passed its deadline under [overload](super::progress::Progress::is_overloaded) | As its withdrawal, which home aborts |
+//! | Has used up its [patience](super::attempt::PATIENCE) | As its withdrawal, which home aborts |
 //!
 //! The more home lags, the [rarer](Routes::calm) all departures but [full](FULL_PACKET) ones are, and at [`LONGEST_CALM`] only withdrawals go to more than one proposer.
 
@@ -22,11 +22,11 @@ use std::{
 };
 
 use tallyport_protocol::{
-    CooperativeId, FAULTS, Frame, Network, ReplicaId, ShardId, Timing, wire::ToReplica,
+    CooperativeId, FAULTS, Network, ReplicaId, ShardId, Timing, wire::ToReplica,
 };
 
 use super::{
-    attempt::{Attempt, Entrant, LEAST_RENEWAL_MS, PATIENCE},
+    attempt::{Attempt, Entrant},
     replica_set::ReplicaSet,
     routes::{LONGEST_CALM, Routes},
     signer::Signer,
@@ -52,43 +52,12 @@ const FULL_PACKET: usize = 1_024;
 /// Home's clock is a few blocks behind, so an attempt may still start about this long after its deadline.
 const CLOCK_LAG: Duration = Duration::from_millis(500);
 
-/// Within so many blocks a correct leader has had a frame, and its block is final.
-const BLOCKS_TO_START: u64 = FAULTS as u64 + 3;
-
 /// What a courier uses of the core.
 pub struct Depot<'a> {
     pub network: &'a Network,
-    pub waits: &'a mut Waits,
+    pub waits: &'a Waits,
     pub routes: &'a mut Routes,
     pub signer: &'a mut Signer,
-}
-
-impl Depot<'_> {
-    /// Whether home has surely passed over a frame, and is too slow for all that waits.
-    fn is_swamped(&mut self, now: Moment, Trip { attempt, advances, .. }: &Trip) -> bool {
-        attempt.signed_at + LONGEST_PAUSE <= now
-            && advances + BLOCKS_TO_START <= self.routes.progress(attempt.frame.home).advances
-            && self.waits.window(attempt.frame.submitter).is_hopeless(now)
-            && attempt.calls().any(|id| self.waits.awaits_start(id))
-    }
-
-    /// Whether an attempt has had its chance, and a new one would only take the place of a newer request.
-    fn is_overloaded(&mut self, now: Moment, attempt: &Attempt) -> bool {
-        let Attempt { frame, signed_at, are_withdrawals: false, .. } = attempt else {
-            return false;
-        };
-        let as_if_new_ms = frame.start_by_ms + (now - *signed_at).as_millis() as u64;
-        let is_well_dated = self.routes.times(now, frame.home).is_some_and(|(elapsed_ms, _)| {
-            as_if_new_ms.abs_diff(elapsed_ms + Frame::START_WITHIN_MS) < LEAST_RENEWAL_MS
-        });
-        // The first header after a time of no calls looks like the end of a pause.
-        let since = *signed_at + first_pause(self.routes.timing());
-        let backlog = self.waits.outstanding(frame.submitter);
-        let progress = self.routes.progress(frame.home);
-        let is_narrow = self.waits.window(frame.submitter).is_narrow(now)
-            && now - *signed_at < progress.since_stall(now);
-        is_well_dated && (is_narrow || progress.is_overloaded(now, since, backlog))
-    }
 }
 
 pub struct Courier {
@@ -120,22 +89,12 @@ struct Trip {
     is_new: bool,
     /// How long it rests after its next copy.
     pause: Duration,
-    /// Home's [advances](super::progress::Progress::advances) when it began.
-    advances: u64,
 }
 
 impl Trip {
-    fn new(attempt: Attempt, from: Moment, routes: &mut Routes) -> Self {
-        let advances = routes.progress(attempt.frame.home).advances;
+    fn new(attempt: Attempt, from: Moment, routes: &Routes) -> Self {
         let pause = first_pause(routes.timing()) + routes.leeway(attempt.frame.home, 2);
-        Self {
-            attempt,
-            sent: ReplicaSet::default(),
-            copies: vec![from],
-            is_new: true,
-            pause,
-            advances,
-        }
+        Self { attempt, sent: ReplicaSet::default(), copies: vec![from], is_new: true, pause }
     }
 }
 
@@ -193,7 +152,6 @@ impl Courier {
         self.riding.retain(|trip| trip.attempt.calls().next().is_some());
         for Trip { attempt, .. } in &mut self.riding {
             attempt.sign(attempt.frame.start_by_ms, network, signer);
-            // It has had no chance yet, so its age is no sign of overload.
             attempt.signed_at = now;
         }
     }
@@ -245,7 +203,6 @@ impl Courier {
             match (self.plan(now, depot.routes), depot.routes.times(now, self.home)) {
                 (Some(next), Some(_)) if now < next.at => self.next_departure = Some(next.at),
                 (Some(next), Some(times)) => {
-                    self.set_down_the_lapsed(now, times.0, depot);
                     self.depart(now, next, times, depot);
                     self.next_departure = Some(now);
                 }
@@ -263,28 +220,20 @@ impl Courier {
 
     /// Ends a frame's rest: it is dropped, withdrawn, sent again, or rests on.
     fn review(&mut self, now: Moment, mut trip: Trip, depot: &mut Depot<'_>) {
-        let Attempt { place, signed_at, until_ms, ends, .. } = trip.attempt;
+        let Attempt { place, signed_at, ends, .. } = trip.attempt;
         if !trip.attempt.calls().any(|id| depot.waits.needs_home(id)) {
             return;
         }
         depot.routes.worry(now, self.home);
         let times = depot.routes.times(now, self.home);
-        let is_overloaded = depot.is_overloaded(now, &trip.attempt);
-        // An outage's backlog is given the time to drain. Mere pauses excuse nothing, since overload makes them too.
-        let has_recovered = depot.routes.progress(self.home).since_stall(now) >= PATIENCE;
-        if (is_overloaded || has_recovered) && depot.is_swamped(now, &trip) {
-            depot.waits.narrow(now, trip.attempt.frame.submitter);
-        }
         let calm = depot.routes.calm(now, self.home);
         let progress = depot.routes.progress(self.home);
         let left = ends.saturating_sub(progress.running_time(now));
         let is_over = ends.saturating_add(CLOCK_LAG) <= progress.running_time(now);
-        let has_passed = times.is_some_and(|(elapsed_ms, _)| until_ms <= elapsed_ms);
-        if let Some((elapsed_ms, _)) = times.filter(|_| is_over || (is_overloaded && has_passed)) {
+        if let Some((elapsed_ms, _)) = times.filter(|_| is_over) {
             let mut attempt = trip.attempt;
             attempt.keep_only(depot.network, |id| depot.waits.needs_home(id));
             attempt.withdraw(now, elapsed_ms, depot.network, depot.signer);
-            attempt.calls().filter(|_| is_overloaded).for_each(|id| depot.waits.shed(id));
             self.riding.push(Trip::new(attempt, now, depot.routes));
             self.next_departure = Some(now);
         } else if calm < left
@@ -296,15 +245,6 @@ impl Courier {
         } else {
             self.rest(now, RECHECK, trip);
         }
-    }
-
-    /// Withdraws the frames whose deadlines have passed, under overload, while they waited for a proposer that has not
-    /// had them. Departures are rare then, so that wait can be over a second.
-    fn set_down_the_lapsed(&mut self, now: Moment, elapsed_ms: u64, depot: &mut Depot<'_>) {
-        let lapsed = self.riding.extract_if(.., |Trip { attempt, .. }| {
-            attempt.until_ms <= elapsed_ms && depot.is_overloaded(now, attempt)
-        });
-        Vec::from_iter(lapsed).into_iter().for_each(|trip| self.review(now, trip, depot));
     }
 
     fn rest(&mut self, now: Moment, length: Duration, trip: Trip) {
@@ -424,12 +364,11 @@ impl Courier {
 
         let [mut wanted, mut spares, mut withdrawals, mut co_paid] = Default::default();
         for mut trip in Vec::from_iter(self.riding.extract_if(.., |trip| trip.sent.insert(to))) {
-            let is_overloaded = depot.is_overloaded(now, &trip.attempt);
             let Trip { attempt, copies, is_new, pause, .. } = &mut trip;
             attempt.keep_only(network, |id| depot.waits.needs_home(id));
             let is_spare =
                 copies.pop().is_some_and(|from| at.max(now) < from) && attempt.place.is_some();
-            let is_renewed = !is_overloaded && attempt.renew(now, times, network, depot.signer);
+            let is_renewed = attempt.renew(now, times, network, depot.signer);
             if is_renewed || *is_new {
                 // A renewal is most likely for a queue, which more copies would only lengthen.
                 let more = if mem::take(is_new) { &late[..] } else { &late[..1] };

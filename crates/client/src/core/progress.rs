@@ -26,12 +26,6 @@ const LONGEST_LAG: Duration = Duration::from_secs(2);
 /// Credit fades in about this time, so it is for no more than the shard can do in that.
 const CREDIT_LASTS: Duration = Duration::from_secs(2);
 
-/// A longer time between two blocks is a *pause*, such as a fault makes. Pings show the blocks more often than this.
-const PAUSE: Duration = Duration::from_millis(500);
-
-/// So many late requests are no sign of overload.
-const STRAGGLERS: f64 = 16.0;
-
 /// The pause after a probe is the first, or the second for each of its requests if that is longer.
 const PROBE_PAUSE: Duration = Duration::from_millis(100);
 const PROBE_PAUSE_EACH: Duration = Duration::from_millis(4);
@@ -43,7 +37,6 @@ pub struct Place(u64);
 #[derive(Default)]
 pub struct Progress {
     awaited: Place,
-    awaited_at: Moment,
     /// The latest place whose decision has come.
     answered: Place,
     answered_at: Moment,
@@ -55,21 +48,17 @@ pub struct Progress {
     next_probe: Moment,
     /// When the latest header came.
     advanced_at: Moment,
-    /// How many times a newer header has come.
-    pub advances: u64,
     /// The [running time](Self::running_time) at that moment.
     ran_for: Duration,
     /// When its last stall ended, and whether a link to it has closed since the latest header.
     resumed_at: Moment,
     has_lost_link: bool,
-    /// When a header last ended a [pause](PAUSE).
-    paused_at: Moment,
 }
 
 impl Progress {
     /// Gives a place to a decision that is the shard's to make from now on.
     pub fn expect(&mut self, now: Moment) -> Place {
-        (self.awaited.0, self.awaited_at) = (self.awaited.0 + 1, now);
+        self.awaited.0 += 1;
         while self.front.pop_front_if(|(since, _)| *since + LONGEST_LAG < now).is_some() {}
         self.front.pop_back_if(|(since, _)| *since == on_tick(now));
         self.front.push_back((on_tick(now), self.awaited));
@@ -102,13 +91,9 @@ impl Progress {
         self.has_lost_link = true;
     }
 
-    /// Notes a header that is so many `blocks` newer. Returns whether that ends an *outage*: a stall in which links closed, so that the
+    /// Notes a newer header. Returns whether that ends an *outage*: a stall in which links closed, so that the
     /// replicas may have lost all that they had been sent.
-    pub fn advanced(&mut self, now: Moment, blocks: u64) -> bool {
-        if now - self.advanced_at > PAUSE * blocks.min(2) as u32 {
-            self.paused_at = now;
-        }
-        self.advances += 1;
+    pub fn advanced(&mut self, now: Moment) -> bool {
         let was_stalled = self.is_stalled(now);
         (self.ran_for, self.advanced_at) = (self.running_time(now), now);
         if was_stalled {
@@ -117,22 +102,8 @@ impl Progress {
         mem::take(&mut self.has_lost_link) && was_stalled
     }
 
-    /// For how long it has made blocks since its last stall.
-    pub fn since_stall(&self, now: Moment) -> Duration {
-        if self.is_stalled(now) { Duration::ZERO } else { now - self.resumed_at }
-    }
-
     pub fn is_stalled(&self, now: Moment) -> bool {
         self.advanced_at + STALLED_AFTER <= now
-    }
-
-    /// Whether what has waited since then has waited in a queue that newer requests have joined, and not for a fault.
-    /// After a pause, the `backlog` must be more than the shard answers in the time that [credit lasts](CREDIT_LASTS).
-    pub fn is_overloaded(&self, now: Moment, since: Moment, backlog: usize) -> bool {
-        let has_stalled = since < self.resumed_at || self.is_stalled(now);
-        let has_paused = since < self.paused_at || self.advanced_at + 2 * PAUSE <= now;
-        let excused = STRAGGLERS + if has_paused { self.answers } else { 0.0 };
-        !has_stalled && since < self.awaited_at && backlog as f64 > excused
     }
 
     /// A clock that stands still while the shard is stalled.

@@ -20,9 +20,10 @@ use super::{
     leftovers::Leftovers,
     long_proofs::Merit,
     progress::Place,
+    quota::Quota,
     routes::Routes,
     wait::{Wait, WaitId},
-    window::{NARROW_FOR, Window},
+    window::{Flight, Windows},
 };
 use crate::{Error, answers::Evidence, clock::Moment};
 
@@ -41,24 +42,28 @@ pub struct Waits {
     /// The shards that wait for a [link](super::visits), the next one first, each with the waits that need it.
     visit_queue: Vec<(ShardId, BTreeSet<WaitId>)>,
     leftovers: Leftovers,
-    windows: BTreeMap<CooperativeId, Window>,
-    window_size: usize,
-    /// No window is narrow from then on.
-    narrow_until: Moment,
+    senders: BTreeMap<CooperativeId, Sender>,
+    quota_size: usize,
     lookups: usize,
+}
+
+/// What bounds one cooperative's requests.
+pub struct Sender {
+    pub quota: Quota,
+    pub windows: Windows,
 }
 
 struct Slot {
     wait: Box<Wait>,
     /// The courier asks this of whole frames, again and again, and each wait is a cache miss.
     needs_home: bool,
-    /// Whether its withdrawal was sent because home was overloaded.
-    is_shed: bool,
+    /// Until home has decided it, if it takes room in the window.
+    flight: Option<Flight>,
 }
 
 impl Waits {
-    pub fn new(network: LiveNetwork, window_size: usize) -> Self {
-        let (waits, schedule, visit_queue, leftovers, windows, by_key, lookups) =
+    pub fn new(network: LiveNetwork, quota_size: usize) -> Self {
+        let (waits, schedule, visit_queue, leftovers, senders, by_key, lookups) =
             Default::default();
         Self {
             network,
@@ -66,32 +71,21 @@ impl Waits {
             schedule,
             visit_queue,
             leftovers,
-            windows,
-            window_size,
-            narrow_until: Moment::ZERO,
+            senders,
+            quota_size,
             by_key,
             lookups,
         }
     }
 
-    pub fn window(&mut self, submitter: CooperativeId) -> &mut Window {
-        self.windows.entry(submitter).or_insert_with(|| Window::new(self.window_size))
+    pub fn sender(&mut self, submitter: CooperativeId) -> &mut Sender {
+        let new = || Sender { quota: Quota::new(self.quota_size), windows: Windows::default() };
+        self.senders.entry(submitter).or_insert_with(new)
     }
 
-    pub fn outstanding(&self, submitter: CooperativeId) -> usize {
-        self.windows.get(&submitter).map_or(0, Window::outstanding)
-    }
-
-    pub fn narrow(&mut self, now: Moment, submitter: CooperativeId) {
-        self.window(submitter).narrow(now);
-        self.narrow_until = now + NARROW_FOR;
-    }
-
-    pub fn sure_room(&self, now: Moment) -> usize {
-        if now < self.narrow_until {
-            return 0;
-        }
-        Window::sure_size(self.window_size).saturating_sub(self.waits.len() - self.lookups)
+    /// How many more calls any quota has room for, while none waits unsent.
+    pub fn sure_room(&self) -> usize {
+        Quota::sure_size(self.quota_size).saturating_sub(self.waits.len() - self.lookups)
     }
 
     pub fn has_room_for_a_lookup(&self, cooperatives: usize) -> bool {
@@ -111,14 +105,10 @@ impl Waits {
         self.waits.is_empty()
     }
 
-    /// Takes a wait that has begun.
-    pub fn add(&mut self, wait: Box<Wait>) -> WaitId {
-        if wait.is_lookup() {
-            self.lookups += 1;
-        } else {
-            self.window(wait.key.submitter).enter(wait.key.id, &wait.abroad);
-        }
-        let id = (wait.key, self.waits.insert(Slot { wait, needs_home: true, is_shed: false }));
+    /// Takes a wait that has begun. That of a submission has its place in the quota.
+    pub fn add(&mut self, wait: Box<Wait>, flight: Option<Flight>) -> WaitId {
+        self.lookups += usize::from(wait.is_lookup());
+        let id = (wait.key, self.waits.insert(Slot { wait, needs_home: true, flight }));
         self.schedule.insert((self.waits[id.1].wait.due, id));
         self.by_key.entry(id.0).or_default().push(id.1);
         id
@@ -127,16 +117,6 @@ impl Waits {
     /// Whether this call still waits for home's decision.
     pub fn needs_home(&self, id: WaitId) -> bool {
         self.waits.get(id.1).is_some_and(|slot| slot.needs_home)
-    }
-
-    /// Whether this call is open and involves only home, which would have decided it by starting it.
-    pub fn awaits_start(&self, id: WaitId) -> bool {
-        self.waits.get(id.1).is_some_and(|slot| slot.needs_home && slot.wait.abroad.is_empty())
-    }
-
-    /// Notes that a call's withdrawal is being sent because home is overloaded.
-    pub fn shed(&mut self, id: WaitId) {
-        self.waits[id.1].is_shed = true;
     }
 
     /// Whether any wait needs this decision of this block.
@@ -167,9 +147,9 @@ impl Waits {
         routes: &mut Routes,
     ) -> Option<Duration> {
         let (decision, mut news) = (evidence.proof.decision, None);
-        let epoch = evidence.finality.header().epoch();
-        if self.network.home_in(decision.key.submitter, epoch) == Some(shard) {
-            self.follow_home(now, &decision);
+        let block = evidence.finality.header();
+        if self.network.home_in(decision.key.submitter, block.epoch()) == Some(shard) {
+            self.follow_home(now, &decision, block);
         }
         // The last is no copy.
         let mut copies = iter::repeat_n(evidence, self.on(decision.key).count());
@@ -341,22 +321,24 @@ impl Waits {
 
     /// Drops every wait.
     pub fn abandon(&mut self) {
-        *self = Self::new(self.network.clone(), self.window_size);
+        *self = Self::new(self.network.clone(), self.quota_size);
     }
 
     /// Tells a window what home has made of one of its requests.
-    fn follow_home(&mut self, now: Moment, &Decision { key, outcome, .. }: &Decision) {
-        let is_expired = matches!(outcome, Outcome::Aborted { reason: Reason::Expired, .. });
-        let mut slots =
-            self.by_key.get(&key).into_iter().flat_map(|it| it.iter()).map(|&it| &self.waits[it]);
-        let Some(&Slot { is_shed, .. }) = slots.find(|it| it.needs_home && !it.wait.is_lookup())
-        else {
-            return;
-        };
-        if !is_expired {
-            self.window(key.submitter).count_decision(now);
-        } else if is_shed && self.window(key.submitter).is_hopeless(now) {
-            self.narrow(now, key.submitter);
+    fn follow_home(
+        &mut self,
+        now: Moment,
+        &Decision { key, outcome, .. }: &Decision,
+        block: &Header,
+    ) {
+        let has_expired = matches!(outcome, Outcome::Aborted { reason: Reason::Expired, .. });
+        let Some(Sender { windows, .. }) = self.senders.get_mut(&key.submitter) else { return };
+        for &slot in self.by_key.get(&key).into_iter().flat_map(|it| it.iter()) {
+            let Slot { wait, flight, .. } = &mut self.waits[slot];
+            if let Some(flight) = flight.take() {
+                windows.measure(now, &flight, &wait.abroad, (block, has_expired));
+                windows.leave(&flight, &wait.abroad);
+            }
         }
     }
 
@@ -415,7 +397,7 @@ impl Waits {
     }
 
     fn remove(&mut self, id: WaitId) -> Box<Wait> {
-        let wait = self.waits.remove(id.1).expect("a wait ends once").wait;
+        let Slot { wait, flight, .. } = self.waits.remove(id.1).expect("a wait ends once");
         if let Some(slots) = self.by_key.remove(&id.0).filter(|slots| slots.len() > 1) {
             self.by_key.insert(id.0, slots.iter().copied().filter(|&it| it != id.1).collect());
         }
@@ -423,7 +405,9 @@ impl Waits {
         if wait.is_lookup() {
             self.lookups -= 1;
         } else {
-            self.window(id.0.submitter).leave(&wait.abroad);
+            let Sender { quota, windows } = self.sender(id.0.submitter);
+            quota.leave(&wait.abroad);
+            flight.into_iter().for_each(|flight| windows.leave(&flight, &wait.abroad));
         }
         wait
     }

@@ -1,140 +1,186 @@
-//! The bound on the number of one cooperative's outstanding requests, and which may be refused.
+//! How many legs one cooperative may have *in flight*: sent to its home, and not yet decided there.
 //!
-//! Its full size bounds the client's memory, and predicts nothing of a shard's speed. But what home cannot start in time
-//! is withdrawn, and aborts take room too. So once overload has shown, the window is *narrow*: it holds what home has
-//! [lately](LATELY) decided, not counting withdrawals. It then widens by itself, since a slow path may need more.
+//! All that is sent is owed a certified decision, so a window holds under a second of its shard's real speed. Each decision
+//! measures that anew. If `n` legs were decided while a request waited for `d`, then
 //!
-//! "Refused" promises that the request does not apply, so it cannot be said of one that may have
-//! been sent before. Such repeats go beyond the window, into room kept for them.
+//! ```text
+//! gain = horizon / d
+//! size = n × gain + PROBE × gain²
+//! ```
+//!
+//! That is close to FAST TCP's rule. While decisions take 50 ms, a window grows twelvefold in a round trip. Once they take longer
+//! than the horizon it shrinks, so the windows of any number of clients add up to what the shard does in that time. It rests only on
+//! certified decisions and the client's timer.
+//!
+//! A delay that is no queue must not shrink it. So the *horizon* is the longest of:
+//!
+//! - [`TARGET`], or twice that for another shard's window, which should bind only when that shard is the slower.
+//! - The time of [`BLOCKS`] blocks, which covers stalls, distance and slow disks.
+//! - Twice the [path](Path), for transfers that all await another shard's vote.
+//!
+//! Home's window counts every request. Each other shard has one too, for the requests that visit it, since those may wait
+//! at home for room in its stream.
 
-use std::{
-    collections::{BTreeMap, BTreeSet},
-    time::Duration,
-};
+use std::{collections::BTreeMap, iter, time::Duration};
 
-use tallyport_protocol::{RequestId, ShardId};
+use tallyport_protocol::{Few, Header, MAX_LEGS, ShardId};
 
 use crate::clock::Moment;
 
-/// The requests that visit one other shard may hold this many places for each that is free. So they
-/// never take the last, however long they wait.
-const SHARE: usize = 3;
+const TARGET: Duration = Duration::from_millis(600);
 
-/// How many of the newest ids sent are remembered. Any older id may have been sent.
-const REMEMBERED_IDS: usize = 4_096;
+/// A request that is decided within so many blocks has not queued.
+const BLOCKS: f64 = 3.0;
 
-/// The room beyond the window, for repeats and withdrawals.
-const SPARE: usize = 4_096;
+/// Even the smallest block has room for so many legs. If home has decided fewer of anyone's while a request waited, it is
+/// slow and not full, and a window keeps this size.
+const SLIGHT_LOAD: u64 = 500;
+const SLIGHT_SIZE: u32 = 128;
 
-/// Decisions fade in this time, which is so how long a narrow window's requests wait. It is half of an attempt's life.
-const LATELY: Duration = Duration::from_millis(1_500);
+/// The legs by which a window probes for more speed.
+const PROBE: f64 = 8.0;
 
-/// However narrow, a window holds this many.
-const LEAST_SIZE: usize = 16;
+/// The size of a window that has measured nothing for [`FORGOTTEN_AFTER`]. Probing never adds more.
+const FIRST_SIZE: u32 = 900;
+const FORGOTTEN_AFTER: Duration = Duration::from_secs(5);
 
-/// In this time a narrow window grows to three times what has been decided, and then it is full size again.
-pub const NARROW_FOR: Duration = Duration::from_secs(10);
+/// A request of more legs is *heavy*. One longest payroll in flight holds up no lighter request.
+const HEAVY: u32 = 100;
 
-/// So many times what has lately been decided cannot start in time.
-const HOPELESS: usize = 2;
+/// What a window counts: all requests, or those that visit another shard.
+pub type Way = Option<ShardId>;
 
-pub struct Window {
-    size: usize,
-    narrow_until: Moment,
-    /// How many requests had lately been decided at that moment.
-    decided: (f64, Moment),
-    outstanding: usize,
-    /// How many of them visit each other shard.
-    visiting: BTreeMap<ShardId, usize>,
-    sent: BTreeSet<RequestId>,
-    newest_forgotten: Option<RequestId>,
+/// Home's way, and then these shards'.
+pub fn ways(abroad: &[ShardId]) -> impl Iterator<Item = Way> {
+    iter::once(None).chain(abroad.iter().copied().map(Some))
 }
 
-impl Window {
-    pub fn new(size: usize) -> Self {
-        Self {
-            size: size.max(1),
-            narrow_until: Moment::ZERO,
-            decided: (0.0, Moment::ZERO),
-            outstanding: 0,
-            visiting: BTreeMap::new(),
-            sent: BTreeSet::new(),
-            newest_forgotten: None,
+/// What the windows knew when they let a request go.
+pub struct Flight {
+    weight: u32,
+    at: Moment,
+    /// Home's height, and its count of decisions.
+    home: (u64, u64),
+    /// The count of decided legs on each of its [ways].
+    decided: Few<u64>,
+}
+
+#[derive(Default)]
+pub struct Windows(BTreeMap<Way, Window>);
+
+#[derive(Default)]
+struct Window {
+    size: u32,
+    in_flight: u32,
+    /// The part of that in heavy requests.
+    heavy: u32,
+    /// All legs that home has had room for.
+    decided: u64,
+    /// When it last had, or when the window was last empty.
+    moved_at: Moment,
+    /// When the request left by which the size was last measured.
+    measured_from: Moment,
+    path: Path,
+}
+
+/// The least delay in each of the last two periods. Home decides a local request as it starts it, so that shows no path, and
+/// neither does a withdrawn one. Both count as zero.
+#[derive(Default)]
+struct Path {
+    least: [Duration; 2],
+    ends: Option<Moment>,
+}
+
+impl Path {
+    const PERIOD: Duration = Duration::from_secs(5);
+
+    fn measure(&mut self, now: Moment, delay: Duration) -> Duration {
+        if self.ends <= Some(now) {
+            let is_recent = self.ends.is_some_and(|it| now < it + Self::PERIOD);
+            let last = if is_recent { self.least[1] } else { delay };
+            *self = Self { least: [last, delay], ends: Some(now + Self::PERIOD) };
+        }
+        self.least[1] = self.least[1].min(delay);
+        self.least[0].min(self.least[1])
+    }
+}
+
+impl Windows {
+    pub fn size(&self, way: Way) -> u32 {
+        self.0.get(&way).map_or(FIRST_SIZE, |window| window.size)
+    }
+
+    /// The last request may overfill a window, so any weight goes in the end. Requests that seem to wait for a stalled shard
+    /// take no room from those that avoid it.
+    pub fn has_room(&self, now: Moment, way: Way, weight: u32) -> bool {
+        let Some(&Window { size, in_flight, heavy, .. }) = self.0.get(&way) else { return true };
+        let excused = if weight > HEAVY { 0 } else { heavy.min(MAX_LEGS as u32) };
+        let stuck = self.0.iter().filter(|(its, it)| its.is_some() && it.moved_at + TARGET <= now);
+        in_flight - excused < size
+            || (way.is_none() && in_flight < size + stuck.map(|(_, it)| it.in_flight).sum::<u32>())
+    }
+
+    /// Counts a request that leaves when this is the latest header of its `home`.
+    pub fn enter(
+        &mut self,
+        now: Moment,
+        weight: u32,
+        abroad: &[ShardId],
+        home: Option<&Header>,
+    ) -> Flight {
+        let enter = |way| {
+            let window = self.0.entry(way).or_default();
+            if window.in_flight == 0 {
+                if window.size == 0 || window.moved_at + FORGOTTEN_AFTER <= now {
+                    window.size = FIRST_SIZE;
+                }
+                window.moved_at = now;
+            }
+            window.in_flight += weight;
+            window.heavy += if weight > HEAVY { weight } else { 0 };
+            window.decided
+        };
+        let home = home.map_or((0, 0), |it| (it.height, it.decided));
+        Flight { weight, at: now, home, decided: ways(abroad).map(enter).collect() }
+    }
+
+    /// Measures by home's decision in this `block`. A request that `has_expired` was never started, and shows no speed.
+    pub fn measure(
+        &mut self,
+        now: Moment,
+        flight: &Flight,
+        abroad: &[ShardId],
+        (block, has_expired): (&Header, bool),
+    ) {
+        let delay = (now - flight.at).max(Duration::from_millis(1));
+        let path = if abroad.is_empty() || has_expired { Duration::ZERO } else { delay };
+        let blocks = block.height.saturating_sub(flight.home.0).max(1) as f64;
+        // A header counts decisions, and not their legs.
+        let load = block.decided.saturating_sub(flight.home.1).saturating_mul(flight.weight.into());
+        let least = if load < SLIGHT_LOAD { SLIGHT_SIZE } else { 1 };
+        for (way, before) in ways(abroad).zip(flight.decided.iter()) {
+            let window = self.0.entry(way).or_default();
+            if !has_expired {
+                (window.decided, window.moved_at) =
+                    (window.decided + u64::from(flight.weight), now);
+            }
+            let target = if way.is_some() { 2 * TARGET } else { TARGET };
+            let horizon = target.max(2 * window.path.measure(now, path));
+            // A straggler knows less than the requests that have overtaken it.
+            if window.measured_from <= flight.at {
+                let gain = horizon.div_duration_f64(delay).max(BLOCKS / blocks);
+                let probe = (PROBE * gain * gain).min(FIRST_SIZE.into());
+                window.size = least.max(((window.decided - before) as f64 * gain + probe) as u32);
+                window.measured_from = flight.at;
+            }
         }
     }
 
-    pub fn outstanding(&self) -> usize {
-        self.outstanding
-    }
-
-    /// A window of this size has room for so many requests, even if all visit one shard.
-    pub fn sure_size(size: usize) -> usize {
-        size / (SHARE + 1) * SHARE
-    }
-
-    pub fn may_have_sent(&self, id: RequestId) -> bool {
-        Some(id) <= self.newest_forgotten || self.sent.contains(&id)
-    }
-
-    /// Whether there is room for a new request that visits these other shards.
-    pub fn has_room(&self, now: Moment, abroad: impl Iterator<Item = ShardId>) -> bool {
-        if !self.is_narrow(now) {
-            return self.has_room_at_full_size(abroad);
+    pub fn leave(&mut self, &Flight { weight, .. }: &Flight, abroad: &[ShardId]) {
+        for way in ways(abroad) {
+            let window = self.0.entry(way).or_default();
+            window.in_flight -= weight;
+            window.heavy -= if weight > HEAVY { weight } else { 0 };
         }
-        let times = 3.0 - 2.0 * (self.narrow_until - now).div_duration_f64(NARROW_FOR);
-        self.fits(self.size.min(LEAST_SIZE + (self.lately_decided(now) * times) as usize), abroad)
-    }
-
-    pub fn has_room_at_full_size(&self, abroad: impl Iterator<Item = ShardId>) -> bool {
-        self.fits(self.size, abroad)
-    }
-
-    fn fits(&self, size: usize, mut abroad: impl Iterator<Item = ShardId>) -> bool {
-        let share = size.saturating_sub(self.outstanding).saturating_mul(SHARE);
-        share > 0 && abroad.all(|shard| self.visiting.get(&shard) < Some(&share))
-    }
-
-    /// Whether home would have to be quicker than it has been, to start all that is outstanding. A few dozen show nothing.
-    pub fn is_hopeless(&self, now: Moment) -> bool {
-        self.outstanding > HOPELESS * (2 * LEAST_SIZE + self.lately_decided(now) as usize)
-    }
-
-    pub fn is_narrow(&self, now: Moment) -> bool {
-        now < self.narrow_until
-    }
-
-    pub fn narrow(&mut self, now: Moment) {
-        self.narrow_until = now + NARROW_FOR;
-    }
-
-    /// Counts a request that home had room for.
-    pub fn count_decision(&mut self, now: Moment) {
-        self.decided = (self.lately_decided(now) + 1.0, now);
-    }
-
-    fn lately_decided(&self, now: Moment) -> f64 {
-        let (count, then) = self.decided;
-        count / (1.0 + (now - then).div_duration_f64(LATELY))
-    }
-
-    pub fn has_spare_room(&self) -> bool {
-        self.outstanding < self.size.saturating_add(SPARE)
-    }
-
-    /// Takes a request in. Its id can no longer be refused.
-    pub fn enter(&mut self, id: RequestId, abroad: &[ShardId]) {
-        self.outstanding += 1;
-        abroad.iter().for_each(|&shard| *self.visiting.entry(shard).or_default() += 1);
-        if Some(id) > self.newest_forgotten
-            && self.sent.insert(id)
-            && self.sent.len() > REMEMBERED_IDS
-        {
-            self.newest_forgotten = self.sent.pop_first();
-        }
-    }
-
-    pub fn leave(&mut self, abroad: &[ShardId]) {
-        self.outstanding -= 1;
-        abroad.iter().for_each(|&shard| *self.visiting.entry(shard).or_default() -= 1);
     }
 }

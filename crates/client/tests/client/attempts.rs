@@ -1,9 +1,8 @@
-//! Every request is sent at once, and commits or is aborted in a time that does not depend on the load.
+//! Every request commits, is aborted or is refused in a time that does not depend on the load.
 
 use std::time::Duration;
 
 use tallyport_client::Config;
-use tallyport_known_issue::known_issue;
 use tallyport_protocol::{
     FAULTS, Frame, REPLICAS, RequestId,
     wire::{ToClient, ToReplica},
@@ -35,9 +34,10 @@ async fn twice_what_home_can_do_leaves_it_busy_draws_no_storm_and_is_over_when_i
         (home.is_stack, home.may_refuse) = (is_stack, true);
         home.run(100, 100, &[0]).await;
         assert_eq!(home.committed.len(), 5_000);
-        assert!(home.finish().await < 6 * SECOND && !home.lapsed.is_empty());
-        // Of the 5,000 too many, at least those of the first 2 s are sent.
-        assert_refused_at_most(4_000, &home);
+        assert!(home.finish().await < 6 * SECOND);
+        assert!(is_stack || home.lapsed.is_empty(), "{} aborts", home.lapsed.len());
+        // Of the 5,000 too many, a second's worth commit after the surge.
+        assert_refused_at_most(4_500, &home);
         // Two attempts of f + 1 copies each, and what answers have earned.
         assert!(home.copies < 10_000 * 2 * (FAULTS + 1) + 5_000, "{} copies", home.copies);
         println!("{} copies, {} lapsed", home.copies, home.lapsed.len());
@@ -57,26 +57,20 @@ async fn a_surge_or_a_fall_to_a_tenth_of_the_speed_makes_no_wait_longer() {
         (home.speed, home.may_refuse) = (Some(2), true);
         home.run(600, 20, payees).await;
         assert!(home.finish().await < 6 * SECOND && home.committed.len() >= 30 * 20 + 600 * 2);
-        // Home has no room for 10,800. The rest of those are aborted, or commit after the surge.
-        assert_refused_at_most(10_000, &home);
+        // Home has no room for 10,800. A second's worth of those commit after the surge.
+        assert_refused_at_most(10_780, &home);
+        assert!(home.lapsed.len() < 300, "{} aborts", home.lapsed.len());
     }
 }
 
-/// Of transfers to other shards, only an abort shows that they had not started.
 #[tokio::test(start_paused = true)]
-async fn most_of_a_lasting_surge_is_refused_and_not_aborted() {
-    for (payees, most_aborts) in [(&[0], 3_000), (&[1], 7_000)] {
+async fn a_lasting_surge_leaves_no_block_empty_and_is_refused_and_not_aborted() {
+    for payees in [&[0], &[1]] {
         let mut home = Home::new(20);
         home.may_refuse = true;
         home.run(200, 200, payees).await;
-        assert!(home.committed.len() >= 199 * 20, "{} commits", home.committed.len());
-        assert!(home.finish().await < 6 * SECOND);
-        assert!(
-            home.lapsed.len() < most_aborts,
-            "{} of {} failures",
-            home.lapsed.len(),
-            home.refused
-        );
+        assert!(home.committed.len() >= 200 * 20, "{} commits", home.committed.len());
+        assert!(home.finish().await < 5 * SECOND && home.lapsed.is_empty());
     }
 }
 
@@ -87,7 +81,8 @@ async fn a_window_that_has_narrowed_does_not_throttle_a_slow_path_for_good() {
     home.run(50, 50, &[1]).await;
     assert!(home.refused > 0);
     (home.speed, home.blocks_to_decide) = (Some(usize::MAX), 40);
-    home.run(150, 50, &[1]).await;
+    // A window doubles in each 4 s, and this one must grow fiftyfold.
+    home.run(400, 50, &[1]).await;
     home.may_refuse = false;
     home.run(100, 50, &[1]).await;
 }
@@ -132,7 +127,6 @@ async fn a_time_without_a_quorum_costs_no_request_though_all_that_was_sent_is_lo
 }
 
 #[tokio::test(start_paused = true)]
-#[known_issue(T59)]
 async fn a_backlog_that_takes_four_seconds_after_an_outage_commits_whole() {
     let mut home = Home::new(17);
     home.run(20, 10, &[1]).await;
@@ -141,6 +135,33 @@ async fn a_backlog_that_takes_four_seconds_after_an_outage_commits_whole() {
     home.speed = Some(17);
     home.finish().await;
     assert_eq!(home.committed.len(), 900);
+}
+
+/// Blocks go on meanwhile, as they do while a cooperative moves.
+#[tokio::test(start_paused = true)]
+async fn a_pause_of_one_cooperative_is_not_taken_for_overload() {
+    for blocks in [10, 20, 30] {
+        let mut home = Home::new(200);
+        home.run(20, 100, &[0]).await;
+        home.speed = Some(0);
+        home.run(blocks, 100, &[0]).await;
+        home.speed = Some(200);
+        home.run(50, 100, &[0]).await;
+        assert!(home.finish().await < Duration::from_millis(BLOCK_MS * (blocks + 3)));
+        assert_eq!(home.committed.len() as u64, 100 * (70 + blocks));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_burst_of_any_size_leaves_home_under_a_second_of_work() {
+    let mut home = Home::new(100);
+    home.may_refuse = true;
+    for offered in [10_000].into_iter().chain([0; 50]) {
+        home.run(1, offered, &[0]).await;
+        assert!(home.queue.len() < 1_000, "{} wait at home", home.queue.len());
+    }
+    assert!(home.finish().await < 5 * SECOND && home.lapsed.is_empty());
+    assert!(home.committed.len() >= 4_000);
 }
 
 #[tokio::test(start_paused = true)]
@@ -173,7 +194,7 @@ async fn requests_that_were_all_lost_are_sent_again_once_one_that_followed_them_
 }
 
 #[tokio::test(start_paused = true)]
-async fn requests_that_a_wrong_clock_dated_ahead_lapse_and_so_leave_the_window() {
+async fn requests_that_a_wrong_clock_dated_ahead_lapse_or_are_refused_and_so_leave_the_window() {
     let mut home = Home::new(0);
     let action = home.stage.transfer(&[0]).request.action;
     while home.stage.client.check_room(&action).is_ok() {
@@ -182,9 +203,12 @@ async fn requests_that_a_wrong_clock_dated_ahead_lapse_and_so_leave_the_window()
             RequestId::new(misdated.request.key.id.time_ms() + 3_600_000, &mut rand::rng());
         home.submit(misdated);
     }
+    home.may_refuse = true;
     home.run(60, 0, &[]).await;
-    assert_eq!(home.lapsed.len(), Config::default().window);
-    home.stage.client.check_room(&action).unwrap();
+    assert_eq!(home.lapsed.len() + home.refused, Config::default().window);
+    (home.speed, home.may_refuse) = (Some(usize::MAX), false);
+    home.run(10, 100, &[0]).await;
+    assert_eq!(home.committed.len(), 1_000);
 }
 
 /// The lab's tests of overload have sixty such clients at once.

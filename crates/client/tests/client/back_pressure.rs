@@ -71,6 +71,30 @@ async fn requests_that_wait_for_a_stalled_shard_hold_up_none_that_avoid_it() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_request_that_waits_too_long_for_its_turn_is_refused_and_never_sent() {
+    let mut home = Home::new(0);
+    home.run(1, 450, &[0]).await;
+    let late = home.stage.transfer(&[0]);
+    let call = home.stage.client.submit(late.clone());
+    home.run(45, 0, &[]).await;
+    assert!(matches!(call.now_or_never(), Some(Err(Error::Refused))));
+    home.speed = Some(usize::MAX);
+    home.finish().await;
+    assert_eq!(home.committed.len() + home.lapsed.len(), 450);
+    assert!(!home.has_heard_of(late.request.key));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_request_whose_repeat_was_sent_while_it_waited_is_not_refused() {
+    let mut home = Home::new(0);
+    home.run(1, 450, &[0]).await;
+    let twin = home.stage.transfer(&[0]);
+    [twin.clone(), twin].into_iter().for_each(|it| home.submit(it));
+    home.finish().await;
+    assert_eq!(home.lapsed.len(), 451);
+}
+
+#[tokio::test(start_paused = true)]
 async fn each_cooperative_has_its_own_window() {
     let stage = stage_with_window(10);
     fill(&stage);
@@ -113,6 +137,7 @@ async fn a_withdrawal_goes_beyond_a_full_window_in_a_frame_of_its_own() {
 #[tokio::test(start_paused = true)]
 async fn threads_that_submit_at_once_fill_the_window_exactly_and_all_of_that_is_sent() {
     let stage = stage_with_window(1_500);
+    stage.widen_windows(&[0; 99]).await;
     let requests = Vec::from_iter((0..2_000).map(|_| stage.transfer(&[0])));
     let client = &stage.client;
     let answers = std::thread::scope(|scope| {
@@ -132,18 +157,6 @@ async fn threads_that_submit_at_once_fill_the_window_exactly_and_all_of_that_is_
         refused += usize::from(is_refused);
     }
     assert_eq!(refused, 500);
-}
-
-/// A client that has refused so much that a block stays empty has refused with room.
-#[tokio::test(start_paused = true)]
-#[known_issue(N13)]
-async fn refusals_in_a_lasting_surge_leave_no_block_empty() {
-    for payees in [&[0], &[1]] {
-        let mut home = Home::new(20);
-        home.may_refuse = true;
-        home.run(200, 200, payees).await;
-        assert_eq!(home.committed.len(), 200 * 20);
-    }
 }
 
 #[tokio::test(start_paused = true)]

@@ -75,6 +75,10 @@ impl Home {
         self.calls.push(call.map(move |answer| (began.elapsed(), answer)).boxed());
     }
 
+    pub fn has_heard_of(&self, key: RequestKey) -> bool {
+        self.used.contains(&key) || self.deadlines_ms.contains_key(&key)
+    }
+
     /// For so many blocks' time, offers so many transfers to these payees in each.
     pub async fn run(&mut self, blocks: u64, offered: usize, payees: &[u32]) {
         for _ in 0..blocks {

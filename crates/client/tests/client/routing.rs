@@ -154,6 +154,7 @@ async fn a_steady_flow_of_requests_shares_frames() {
 #[tokio::test(start_paused = true)]
 async fn a_burst_is_cut_into_frames_that_replicas_accept() {
     let stage = Stage::new();
+    stage.widen_windows(&[3; 999]).await;
     let payrolls = (0..100).map(|_| stage.transfer(&[3; 999]));
     let small = (0..2_500).map(|_| stage.transfer(&[0]));
     payrolls.chain(small).for_each(|request| drop(stage.client.submit(request)));

@@ -205,6 +205,17 @@ impl Stage {
         self.wires.replicas.lock().unwrap().killed.clear();
     }
 
+    /// Commits a transfer so quickly that its windows then have room for any burst.
+    pub async fn widen_windows(&self, payees: &[u32]) {
+        let request = self.transfer(payees);
+        let call = self.client.submit(request.clone());
+        for shard in request.request.shards(&self.shards.network) {
+            self.say(shard.replica(0), self.shards.commit(shard, 1, &request));
+        }
+        call.await.unwrap();
+        self.heard_after(1_000).await;
+    }
+
     /// Lets time pass, and returns what the client has sent since this was last called.
     pub async fn heard_after(&self, ms: u64) -> Heard {
         pass(ms).await;

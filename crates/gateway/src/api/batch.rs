@@ -4,12 +4,7 @@
 //! all, and does not wait for the caller to read. If it did, they would keep their places in the dispatcher's
 //! line, and the gateway would seem to be behind. It ends with the connection, as single calls do.
 
-use std::{
-    convert::Infallible,
-    ops::Range,
-    sync::Arc,
-    time::{Duration, Instant},
-};
+use std::{convert::Infallible, sync::Arc, time::Instant};
 
 use axum::{
     body::{Body, to_bytes},
@@ -17,7 +12,6 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use futures::{StreamExt, channel::mpsc, stream::FuturesUnordered};
-use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use serde_json::value::RawValue;
 use tokio::{
@@ -46,11 +40,6 @@ const BATCHES: usize = 1_024;
 /// How many of all batches' transfers may be without their lines. Single calls have half as many places.
 pub const TRANSFERS: usize = 32_768;
 
-/// Once refusals have gone on for this long without a [`RESPITE`], the places hold a standing queue and not a burst.
-/// Only half of them are then used, which halves the wait of the transfers that are taken.
-const OVERLOAD: Duration = Duration::from_secs(1);
-const RESPITE: Duration = Duration::from_millis(500);
-
 /// How many lines that are ready are written together.
 const LINES_AT_ONCE: usize = 64;
 
@@ -63,27 +52,18 @@ const LINE_ROUTE: &str = "batch_line";
 pub struct BatchPlaces {
     batches: Arc<Semaphore>,
     transfers: Arc<Semaphore>,
-    /// From the first to the last of the latest run of refusals.
-    refusing: Mutex<Option<Range<Instant>>>,
 }
 
 impl Default for BatchPlaces {
     fn default() -> Self {
         let [batches, transfers] = [BATCHES, TRANSFERS].map(Semaphore::new).map(Arc::new);
-        Self { batches, transfers, refusing: Mutex::default() }
+        Self { batches, transfers }
     }
 }
 
 impl BatchPlaces {
-    pub fn take_for_transfers(&self, now: Instant, count: usize) -> Answer<OwnedSemaphorePermit> {
-        let mut refusing = self.refusing.lock();
-        refusing.take_if(|run| run.end + RESPITE <= now);
-        let since = refusing.as_ref().map_or(now, |run| run.start);
-        let kept_free = if since + OVERLOAD <= now { TRANSFERS / 2 } else { 0 };
-        let mut places = take(&self.transfers, count + kept_free, "transfers of batches")
-            .inspect_err(|_| *refusing = Some(since..now))?;
-        drop(places.split(kept_free));
-        Ok(places)
+    pub fn take_for_transfers(&self, count: usize) -> Answer<OwnedSemaphorePermit> {
+        take(&self.transfers, count, "transfers of batches")
     }
 }
 
@@ -155,7 +135,7 @@ pub async fn create_transfers(
         let detail = format!("a batch has 1 to {MAX_TRANSFERS} transfers, and this has {count}");
         return Err(Kind::InvalidRequest.because(detail));
     }
-    let mut places = gateway.batch_places.take_for_transfers(Instant::now(), count)?;
+    let mut places = gateway.batch_places.take_for_transfers(count)?;
 
     let threads = gateway.threads.clone();
     let under_way = threads.begin(count);
@@ -221,23 +201,4 @@ async fn line(index: usize, answer: Response) -> Vec<u8> {
     line.extend_from_slice(body.strip_prefix(b"{").expect("every answer is an object"));
     line.push(b'\n');
     line
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn a_burst_has_all_the_places_and_a_lasting_overload_has_half() {
-        let (places, start) = (BatchPlaces::default(), Instant::now());
-        let take = |ms, count| places.take_for_transfers(start + Duration::from_millis(ms), count);
-        let [first, second] = [(); 2].map(|()| take(0, TRANSFERS / 2).ok().unwrap());
-        assert!([0, 400, 800].iter().all(|&ms| take(ms, 1).is_err()));
-        drop(first);
-        assert!(take(900, 1).is_ok());
-        assert!(take(1_000, 1).is_err());
-        drop(second);
-        assert!(take(1_100, TRANSFERS / 2).is_ok());
-        assert!(take(1_500, TRANSFERS).is_ok());
-    }
 }

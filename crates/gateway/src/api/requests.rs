@@ -148,7 +148,7 @@ pub async fn get_receipt(gateway: Shared, Path(name): Path<Name>, seen: Seen) ->
     let file = match stage {
         Stage::Decided(decided) => decided.receipt().to_file(),
         Stage::TooLate => gateway.dispatcher.absence(id, deadline).await?.to_file(),
-        Stage::Collecting | Stage::Sending | Stage::Forgotten => {
+        Stage::Collecting | Stage::Sending | Stage::Unsent | Stage::Forgotten => {
             return Err(Kind::Unavailable.because(format!("no outcome of request {id} is known")));
         }
     };

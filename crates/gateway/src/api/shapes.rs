@@ -243,7 +243,7 @@ impl Request {
                 proposal: Proposal::of(request),
                 ..pending
             },
-            Stage::Sending => pending,
+            Stage::Sending | Stage::Unsent => pending,
             Stage::Forgotten => Self {
                 status: Status::Unknown,
                 network_opened_ms: network

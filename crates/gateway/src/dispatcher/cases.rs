@@ -5,13 +5,16 @@
 
 use std::{
     collections::{HashMap, VecDeque},
-    sync::{Arc, atomic::AtomicUsize},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
+    },
 };
 
 use tallyport_client::{Client, Remembered};
-use tallyport_protocol::RequestId;
+use tallyport_protocol::{Outcome, RequestId};
 
-use super::{PaidKeys, Record, watched::Watched};
+use super::{PaidKeys, Record, Stage, watched::Watched};
 
 /// How many legs of decided requests are kept. A receipt is usually fetched within a second.
 const KEPT_WEIGHT: u32 = 4_096;
@@ -24,11 +27,17 @@ pub struct Case {
     pub record: Watched<Arc<Record>>,
     /// How many signatures are in the request store, the cooperative's own included. Zero if it is not there.
     pub filed: AtomicUsize,
+    /// Whether it must be seen through, even if it finds no room. This changes only under the lock of the [`Cases`].
+    is_owed: AtomicBool,
 }
 
 impl Case {
     pub fn new(record: Record) -> Arc<Self> {
-        Arc::new(Self { record: Watched::new(record.into()), filed: 0.into() })
+        Arc::new(Self {
+            record: Watched::new(record.into()),
+            filed: 0.into(),
+            is_owed: false.into(),
+        })
     }
 }
 
@@ -72,9 +81,28 @@ impl Cases {
         }
     }
 
+    /// Sees to it that a case which is still open is not [dropped](Self::drop_unsent).
+    pub fn owe(&mut self, case: &Case) {
+        case.is_owed.store(true, Relaxed);
+    }
+
+    /// Ends a case that has found no room, unless it is owed an outcome. Returns whether it has.
+    pub fn drop_unsent(&mut self, case: &Case) -> bool {
+        let is_free = !case.is_owed.load(Relaxed);
+        if is_free {
+            self.open.remove(&case.record.get().id());
+            case.record.update(|record| Arc::make_mut(record).stage = Stage::Unsent);
+        }
+        is_free
+    }
+
     /// Notes how an open case has ended. Only a proof is worth keeping.
     pub fn close(&mut self, ended: &Record) {
         if let Some((case, decided)) = self.open.remove(&ended.id()).zip(ended.decision()) {
+            // An abort makes no entry.
+            if decided.outcome() != Outcome::Committed {
+                self.ended().paid_keys.note([ended.id()].into_iter());
+            }
             self.ended().keep(ended.id(), case, ended.request.weight(), decided.proof_bytes());
         }
     }
@@ -106,7 +134,6 @@ mod tests {
     use tallyport_protocol::{AccountChange, AccountId, Action, CooperativeId};
 
     use super::*;
-    use crate::dispatcher::Stage;
 
     #[test]
     fn long_proofs_push_the_oldest_out() {

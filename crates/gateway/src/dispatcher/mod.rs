@@ -20,7 +20,7 @@
 //! | `deadline.rs` | How long a call may take |
 //! | `lane.rs` | Which thread does a request's work |
 //! | `line.rs` | Whether the gateway has the CPU for another |
-//! | `paid_keys.rs` | Which keys are looked up even if it has not |
+//! | `paid_keys.rs` | Which keys are looked up before they are refused |
 //! | `coalescing.rs` | When new calls can be left unread for a moment |
 //! | `record.rs` | The stages of a request |
 //! | `pursuit.rs` | How a request gets from one stage to the next |
@@ -89,7 +89,7 @@ const READERS_IN_LINE: usize = 32;
 const SEARCHES: usize = 64;
 const SEARCH_PATIENCE: Duration = Duration::from_secs(2);
 
-/// How many repeats a gateway that is short of CPU takes up at once, in place of refusing them.
+/// How many keys that may be repeats are looked up at once, before they are refused for want of CPU or room.
 const SPARED_REPEATS: usize = 1_024;
 
 tokio::task_local! {
@@ -102,6 +102,9 @@ pub(crate) const KEY_LEAD_MS: u64 = Rules::LEAST_ID_LEAD_MS as u64;
 
 /// How often the sender of a request that lacks signatures looks whether home has committed it, which is then in flight.
 const FLIGHT_PAUSE: Duration = Duration::from_millis(100);
+
+/// How often a sender whose wait is over looks whether its request has left the client's backlog.
+const BACKLOG_PAUSE: Duration = Duration::from_millis(25);
 
 /// How long a key is looked up, before it is refused for want of room, or its sender is told that it is pending.
 const REPEAT_PATIENCE: Duration = Duration::from_secs(1);
@@ -297,19 +300,28 @@ impl Dispatcher {
         seen: Option<u64>,
     ) -> Result<Accepted, Refusal> {
         request.check(self.network()).map_err(client::Error::from)?;
-        let (height, known) = (self.seen(), self.cases().get(key.id()));
-        let (case, is_new) = match known {
-            Some(case) => (case, false),
-            None => self.admit(&key, &request, deadline).await?,
-        };
-        self.await_history(&case, deadline).await?;
-        let mut record = if case.record.get().request.action == request.action {
-            self.show(&case, deadline, seen).await?
-        } else {
-            // This body may have been decided through another gateway, so only the ledger can refuse it.
-            let ended =
-                self.by(deadline.wait_ends, case.record.once(|record| !record.is_open())).await;
-            ended.ok_or(Refusal::KeyContested(key.id()))?
+        let height = self.seen();
+        let (mut record, is_new) = loop {
+            let known = self.cases().get(key.id());
+            let (case, is_new) = match known {
+                Some(case) => (case, false),
+                None => self.admit(&key, &request, deadline).await?,
+            };
+            self.await_history(&case, deadline).await?;
+            let record = if case.record.get().request.action == request.action {
+                self.show(&case, deadline, seen).await?
+            } else {
+                // This body may have been decided through another gateway, so only the ledger can refuse it.
+                let ended = case.record.once(|record| !record.is_open());
+                self.by(deadline.wait_ends, ended).await.ok_or(Refusal::KeyContested(key.id()))?
+            };
+            if !record.is_unsent() {
+                break (record, is_new);
+            }
+            let repeat = self.unless_repeat(Refusal::Overloaded, &key, &request, deadline);
+            if let Some(decided) = Box::pin(repeat).await? {
+                break (decided.record.get(), false);
+            }
         };
         match record.stage {
             // The id was never used, or nobody can say by which body.
@@ -335,8 +347,7 @@ impl Dispatcher {
         deadline: Deadline,
         seen: Option<u64>,
     ) -> Result<Option<Arc<Record>>, Refusal> {
-        let Some(case) = self.in_time(deadline, self.case_of(id)).await?? else { return Ok(None) };
-        self.look(&case, deadline, seen, LEAST_TIME).await.map(Some)
+        self.look_at(self.in_time(deadline, self.case_of(id)).await??, deadline, seen).await
     }
 
     /// The same for a caller who only reads. Few of those search the ledger at once, and one that has not got its turn
@@ -358,8 +369,21 @@ impl Dispatcher {
             })?;
             case = self.in_time(deadline, turn.spend(&*self.clock, self.case_of(id))).await??;
         }
+        self.look_at(case, deadline, seen).await
+    }
+
+    /// What a caller who has not sent it is shown of a case. One that ends unsent leaves only the ledger to ask.
+    async fn look_at(
+        &self,
+        case: Option<Arc<Case>>,
+        deadline: Deadline,
+        seen: Option<u64>,
+    ) -> Result<Option<Arc<Record>>, Refusal> {
         let Some(case) = case else { return Ok(None) };
-        self.look(&case, deadline, seen, LEAST_TIME).await.map(Some)
+        match self.look(&case, deadline, seen, LEAST_TIME).await? {
+            record if record.is_unsent() => Box::pin(self.read(record.id(), deadline, seen)).await,
+            record => Ok(Some(record)),
+        }
     }
 
     /// The certificate of an id that home has never decided, and never will.
@@ -389,6 +413,9 @@ impl Dispatcher {
             false => Arc::make_mut(record).add_consent(network, payer, signature),
         });
         let record = self.show(&case, deadline, seen).await?;
+        if record.is_unsent() {
+            return Err(Refusal::Overloaded);
+        }
         // Meanwhile another body may have taken the id, through another gateway.
         if record.request.action != proposal.action {
             return Err(Refusal::KeyReused(id));
@@ -452,9 +479,11 @@ impl Dispatcher {
         &self.lanes.current().line
     }
 
-    /// The right not to be refused for want of CPU, if this id is in memory or may have paid.
+    /// The right not to be refused at once, if this id is in memory, or it or its key may have been decided.
     pub(crate) fn spare_repeat(&self, id: RequestId) -> Option<OwnedSemaphorePermit> {
-        let may_repeat = self.paid_keys().may_have(id) || self.cases().get(id).is_some();
+        let paid_keys = self.paid_keys();
+        let may_repeat =
+            paid_keys.may_have(id) || paid_keys.has_key_of(id) || self.cases().get(id).is_some();
         may_repeat.then(|| self.repeats.clone().try_acquire_owned().ok())?
     }
 
@@ -485,20 +514,56 @@ impl Dispatcher {
         Refusal::Behind
     }
 
-    /// The case of an id that there is no CPU to send, if it is a repeat.
-    async fn find_repeat(&self, id: RequestId, deadline: Deadline) -> Result<Arc<Case>, Refusal> {
+    /// The case of an id that there is no CPU to send, if it is a repeat. A repeat by a key with no date has none, and must be sent.
+    async fn find_repeat(
+        &self,
+        id: RequestId,
+        deadline: Deadline,
+    ) -> Result<Option<Arc<Case>>, Refusal> {
         if let Some(_permit) = self.spare_repeat(id) {
+            if self.paid_keys().has_key_of(id) {
+                self.line().turn().await;
+                return Ok(None);
+            }
             let search = async {
                 self.line().turn().await;
                 self.case_of(id).await
             };
             match self.by(deadline.history_ends(), search).await {
-                Some(Ok(Some(case))) => return Ok(case),
+                Some(Ok(Some(case))) => return Ok(Some(case)),
                 Some(Ok(None) | Err(Refusal::NeverDecided(_))) => {}
                 Some(Err(_)) | None => return Err(client::Error::Unavailable(self.shard()).into()),
             }
         }
         Err(self.refuse_for_cpu().await)
+    }
+
+    /// Refuses a request for which there is no room, unless it is a repeat. That has a decided case, or else must be sent all the same.
+    async fn unless_repeat(
+        &self,
+        refusal: Refusal,
+        key: &IdempotencyKey,
+        request: &Request,
+        deadline: Deadline,
+    ) -> Result<Option<Arc<Case>>, Refusal> {
+        let permit = self.spare_repeat(key.id());
+        if permit.is_none() || self.left_until(deadline.ends).is_zero() {
+            return Err(refusal);
+        } else if self.paid_keys().has_key_of(key.id()) {
+            let has_place =
+                self.cases().open_count() < MAX_OPEN && !matches!(refusal, Refusal::Full);
+            return if has_place { Ok(None) } else { Err(refusal) };
+        }
+        let has_paid = self.paid_keys().has(key.id());
+        let ends =
+            if has_paid { deadline.history_ends() } else { self.after(REPEAT_PATIENCE, deadline) };
+        match self.client.lookup_within(request.key, self.left_until(ends)).await {
+            Ok(found) => Ok(Some(Case::new(Record::decided(key.clone(), found)))),
+            // Home's commit is enough, while another shard's proof is still to come.
+            Err(client::Error::InFlight { action, .. }) if *action == request.action => Ok(None),
+            Err(_) if has_paid => Err(client::Error::Unavailable(self.shard()).into()),
+            Err(_) => Err(refusal),
+        }
     }
 
     /// Finds or opens the case of an id that was not in memory. Returns whether it is new too.
@@ -508,8 +573,10 @@ impl Dispatcher {
         request: &Request,
         deadline: Deadline,
     ) -> Result<(Arc<Case>, bool), Refusal> {
-        if let Err(Behind) = self.lanes.pass(&*self.clock).await {
-            return Ok((Box::pin(self.find_repeat(key.id(), deadline)).await?, false));
+        if let Err(Behind) = self.lanes.pass(&*self.clock).await
+            && let Some(case) = Box::pin(self.find_repeat(key.id(), deadline)).await?
+        {
+            return Ok((case, false));
         }
         let mut now =
             self.now_by(deadline.wait_ends.max(self.after(REPEAT_PATIENCE, deadline))).await;
@@ -547,24 +614,11 @@ impl Dispatcher {
                 }
             }
         }
-        if let Err(refusal) = self.check_room(request, now) {
-            // A repeat needs no room if its id has been decided, at another gateway or with another disk.
-            // Nothing in a key shows that it is not a repeat.
-            let has_paid = self.paid_keys().has(key.id());
-            let ends = if has_paid {
-                deadline.history_ends()
-            } else {
-                self.after(REPEAT_PATIENCE, deadline)
-            };
-            match self.client.lookup_within(request.key, self.left_until(ends)).await {
-                Ok(found) => {
-                    return Ok((Case::new(Record::decided(key.clone(), found)), false));
-                }
-                // Home's commit is enough, while another shard's proof is still to come.
-                Err(client::Error::InFlight { action, .. }) if *action == request.action => {}
-                Err(_) if has_paid => return Err(client::Error::Unavailable(self.shard()).into()),
-                Err(_) => return Err(refusal),
-            }
+        if let Err(refusal) = self.check_room(request, now)
+            && let Some(case) =
+                Box::pin(self.unless_repeat(refusal, key, request, deadline)).await?
+        {
+            return Ok((case, false));
         }
         let record = Record::new(self.network(), key.clone(), request.clone(), Consents::new());
         Ok(self.take_up(record, Some(now.local_ms)))
@@ -656,7 +710,12 @@ impl Dispatcher {
 
     /// Sees to it that an id is being pursued. Returns its case, and whether that is new.
     fn take_up(&self, record: Record, taken_ms: Option<u64>) -> (Arc<Case>, bool) {
-        let (case, is_new) = self.cases().open(record);
+        let mut cases = self.cases();
+        let (case, is_new) = cases.open(record);
+        if taken_ms.is_none() {
+            cases.owe(&case);
+        }
+        drop(cases);
         if is_new {
             self.metrics.pursued.inc();
             // Nothing receives only when the gateway is stopping.
@@ -728,10 +787,19 @@ impl Dispatcher {
         seen: Option<u64>,
     ) -> Result<Arc<Record>, Refusal> {
         // Its caller may allow only a little more than `wait`, and needs its 202 in an outage above all.
+        let began = self.clock.elapsed();
         let record = self.look(case, deadline, seen, REPEAT_PATIENCE).await?;
         let signatures = 1 + record.consents.len();
         if !record.is_open() || case.filed.load(SeqCst) >= signatures {
             return Ok(record);
+        }
+        if record.is_pending() && case.filed.load(SeqCst) == 0 {
+            Box::pin(self.await_sending(case, began, deadline)).await;
+        }
+        self.cases().owe(case);
+        let latest = case.record.get();
+        if !latest.is_open() {
+            return Ok(latest);
         }
         self.request_store.keep(record.clone()).await?;
         case.filed.fetch_max(signatures, SeqCst);
@@ -742,6 +810,17 @@ impl Dispatcher {
         // Its pursuit may have ended too early to know that it is on file.
         self.request_store.remove(record.id()).await;
         Ok(latest)
+    }
+
+    /// Waits while a request that came at this time may yet be refused. A short `wait` must not run up a debt that a long one would not.
+    async fn await_sending(&self, case: &Case, came: Duration, deadline: Deadline) {
+        let is_held = |held_for| self.clock.elapsed() <= came + held_for + BACKLOG_PAUSE;
+        while case.record.get().is_pending()
+            && !self.left_until(deadline.ends).is_zero()
+            && self.client.held_for(self.cooperative).is_some_and(is_held)
+        {
+            self.sleep(BACKLOG_PAUSE).await;
+        }
     }
 
     fn cases(&self) -> MutexGuard<'_, Cases> {

@@ -1,4 +1,4 @@
-//! Seeing one id through to the ledger's word on it. No caller's leaving ends that.
+//! Seeing one id through to the ledger's word on it. No caller's leaving ends that. Only a want of room does, before anything has been sent or promised.
 
 use std::{
     pin::pin,
@@ -8,13 +8,13 @@ use std::{
 
 use futures::{
     FutureExt,
-    future::{Fuse, FusedFuture, OptionFuture},
+    future::{FusedFuture, OptionFuture},
 };
 use tallyport_client::{self as client, Decided};
 
 use super::{Dispatcher, Record, Stage, cases::Case, record::Consents};
 
-/// The pause before a request that the client had no room for, or gave up on, is sent again.
+/// The pause before a request that the client gave up on is sent again.
 const RESEND_PAUSE: Duration = Duration::from_millis(250);
 
 /// Dates step when clocks are put right, so a wait for one looks again this often.
@@ -23,7 +23,7 @@ const LONGEST_SLEEP: Duration = Duration::from_secs(2);
 impl Dispatcher {
     /// `taken_ms` is the gateway's date when it admitted the request. One from the request store has none.
     pub(super) async fn pursue(self: Arc<Self>, case: Arc<Case>, taken_ms: Option<u64>) {
-        let (mut lookup, mut pause, mut cannot_start) = (Fuse::terminated(), None, false);
+        let (mut pause, mut cannot_start) = (None, false);
         let key = case.record.get().request.key;
         let mut misdated = pin!(self.client.until_misdated(key, taken_ms).fuse());
         let ended = loop {
@@ -34,7 +34,6 @@ impl Dispatcher {
             };
             let answer = tokio::select! {
                 biased;
-                found = &mut lookup => found,
                 answer = attempt => answer,
                 () = &mut misdated => continue,
             };
@@ -48,12 +47,16 @@ impl Dispatcher {
                     cannot_start = true;
                     continue;
                 }
-                // Even a refusal ends nothing: another gateway may have sent the request.
-                Err(error) => {
-                    // An id that has been decided needs no room, and must not wait behind those that do.
-                    if matches!(error, client::Error::Refused) && lookup.is_terminated() {
-                        lookup = self.client.lookup(record.request.key).boxed().fuse();
+                Err(client::Error::Refused) => {
+                    if self.cases().drop_unsent(&case) {
+                        self.metrics.pursued.dec();
+                        return;
                     }
+                    cannot_start = true;
+                    continue;
+                }
+                Err(_) => {
+                    self.cases().owe(&case);
                     pause = Some(RESEND_PAUSE);
                     continue;
                 }
@@ -116,7 +119,7 @@ impl Dispatcher {
         self.client.decide_admitted(signed).await
     }
 
-    /// Ends a request that can never be sent, or would wait for as long as the clocks were ahead.
+    /// Ends a request that can never be sent, has found no room, or would wait for as long as the clocks were ahead.
     async fn withdraw(&self, case: &Case) -> Result<Decided, client::Error> {
         case.record.update(|record| Arc::make_mut(record).stop_collecting());
         let request = case.record.get().request.clone().withdrawal();

@@ -1,11 +1,11 @@
 //! What a gateway knows of one id, and the steps by which that changes.
 //!
 //! ```text
-//! Collecting ──▶ Sending ──▶ Decided, TooLate or Forgotten
+//! Collecting ──▶ Sending ──▶ Decided, TooLate, Forgotten or Unsent
 //!      └───────────────────▶ the same, if another gateway was first
 //! ```
 //!
-//! Only the ledger ends a record. A request that still lacks a co-payer's signature when it expires
+//! Only the ledger ends a record that has been sent, or whose caller has been told that it goes on. A request that still lacks a co-payer's signature when it expires
 //! is not dropped: its [withdrawal](Request::withdrawal) is sent, and home decides between that and
 //! any complete copy that another gateway has sent.
 
@@ -40,6 +40,8 @@ pub enum Stage {
     Collecting,
     /// It may have been sent, from here or elsewhere. If a signature is missing or it is late, its withdrawal may.
     Sending,
+    /// It found no room in time, so this gateway has sent nothing, and will not. No caller is shown this.
+    Unsent,
     /// The verified outcome.
     Decided(Box<Decided>),
     /// A quorum of home says that the id was never decided, and never will be.
@@ -79,6 +81,10 @@ impl Record {
     /// Whether it waits for the network.
     pub fn is_pending(&self) -> bool {
         matches!(self.stage, Stage::Sending)
+    }
+
+    pub(super) fn is_unsent(&self) -> bool {
+        matches!(self.stage, Stage::Unsent)
     }
 
     /// Whether it may yet change.

@@ -102,7 +102,6 @@ impl Entries {
         let cache = Cache::new(path, owner(&client, cooperative), commit_seconds);
         let statements = client.statements(cooperative, cache.clone())?;
         // Until the follower has started, any key may have paid.
-        paid_keys.begin_at(u64::MAX);
         Ok(Self {
             client,
             cooperative,
@@ -172,7 +171,7 @@ impl Entries {
         let earlier = self.followed.borrow().clone().filter(|run| run.end >= latest);
         if earlier.is_none() {
             let lead_ms = u64::from(self.client.network().rules().id_lead_ms);
-            self.paid_keys.begin_at(if latest == 0 { 0 } else { time_ms + lead_ms + 1 });
+            self.paid_keys.begin_at(time_ms + if latest == 0 { 0 } else { lead_ms + 1 });
         }
         let mut run = earlier.unwrap_or(latest..latest);
         let mut feed = self.client.feed(self.cooperative, run.end)?;

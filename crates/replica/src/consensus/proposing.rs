@@ -163,9 +163,8 @@ impl Consensus {
             }
             let is_risky =
                 &|it: &Request| cx.pacemaker.risks_being_overdue(it, view, parent_ms, time_ms);
-            let latency = cx.pacemaker.pace().latency();
             let takes_tags = self.trust.takes_tags(now);
-            let filling = Filling { room, latency, throttle, is_wary, takes_tags, is_risky, now };
+            let filling = Filling { room, throttle, is_wary, takes_tags, is_risky, now };
             cx.mempool.fill(cx.host, parent, &mut plan, filling, cx.rng)
         })?;
         plan.inputs.amendment.take_if(|_| !cx.chain.may_amend_in(view));

@@ -49,7 +49,7 @@ impl Mempool {
         let (date_ms, view) = (schedule.date_ms(), self.open_view.0);
         let forecast = parent.forecast(view, date_ms, &Inputs::default());
         let is_wanted = |request: &Request| is_fresh(parent, request, date_ms);
-        let lines = self.queues.lines(host.clock.elapsed(), schedule.pace().latency());
+        let lines = self.queues.lines();
         let picks =
             Serving::new(lines, (forecast, &is_wanted), view, [HANDFUL, 0, u32::MAX, HANDFUL])
                 .picks;

@@ -60,8 +60,6 @@ pub(crate) struct Mempool {
 pub(crate) struct Filling<'a> {
     /// The weight of frames and deliveries that the block may have.
     pub room: u32,
-    /// How long a block takes to become final.
-    pub latency: Duration,
     pub throttle: Throttle,
     /// Whether each source of inputs is to be checked by itself.
     pub is_wary: bool,
@@ -125,7 +123,7 @@ impl Mempool {
         host: &Host,
         parent: Branch<'_>,
         plan: &mut Plan,
-        Filling { room, latency, throttle, is_wary, takes_tags, is_risky, now }: Filling<'_>,
+        Filling { room, throttle, is_wary, takes_tags, is_risky, now }: Filling<'_>,
         rng: &mut impl CryptoRng,
     ) -> Vec<Frame> {
         let Self { queues, inbox, previews, .. } = self;
@@ -155,7 +153,7 @@ impl Mempool {
         let share = serving::share(room, time_ms.saturating_sub(parent.header().time_ms));
         let weights = [left, throttle.of(room / 2), network.rules().block_weight, share];
         let Serving { picks, unserved, is_full, stayed, .. } =
-            Serving::new(queues.lines(now, latency), (forecast, &is_wanted), view, weights);
+            Serving::new(queues.lines(), (forecast, &is_wanted), view, weights);
         host.setbacks.deferred("window_full", stayed);
         host.setbacks.deferred("block_full", is_full.into());
         let next = Vec::from_iter(unserved.iter().map(|pick| pick.frame.clone()));

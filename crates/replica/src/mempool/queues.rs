@@ -29,12 +29,6 @@ const OVERLOAD: Duration = Duration::from_secs(2);
 /// A correct client repeats a frame to one replica no more often than this.
 const ECHO: Duration = Duration::from_secs(1);
 
-/// How long a frame has to start.
-const LIFE: Duration = Duration::from_millis(Frame::START_WITHIN_MS);
-
-/// A transfer that takes the full vote needs so many blocks.
-const BLOCKS_TO_COMMIT: u32 = 4;
-
 /// The way by which a frame has come.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Via {
@@ -64,14 +58,9 @@ struct Queue {
 
 #[derive(Default)]
 struct Lane {
-    frames: BTreeMap<Name, (Frame, Stay)>,
+    /// Each with the time from which a repeat of it counts.
+    frames: BTreeMap<Name, (Frame, Duration)>,
     weight: u32,
-}
-
-struct Stay {
-    since: Duration,
-    /// The time from which a repeat of the frame counts.
-    counts_from: Duration,
 }
 
 /// A frame's deadline and its whole signature, since a signer can choose the first half. No item that is left out changes it.
@@ -139,11 +128,11 @@ impl Queues {
         match lane.frames.entry(name(&frame)) {
             Entry::Vacant(place) => {
                 lane.weight += frame.weight();
-                place.insert((frame, Stay { since: now, counts_from: now }));
+                place.insert((frame, now));
                 Arrival::New
             }
             Entry::Occupied(place) => {
-                let (old, Stay { counts_from, .. }) = place.into_mut();
+                let (old, counts_from) = place.into_mut();
                 lane.weight -= old.weight();
                 complete(old, frame);
                 lane.weight += old.weight();
@@ -163,30 +152,20 @@ impl Queues {
     }
 
     /// Each cooperative's frames, in the order in which they are served. Withdrawals go first, and then the oldest.
-    ///
-    /// A queue that has let a frame lapse *stands*: it gets more than blocks take. Its newest then go first,
-    /// or every frame would wait until its deadline. It also passes over those that are in the second half of their
-    /// life, if blocks of this `latency` could not commit them in the rest. They would keep a slow shard slow.
-    pub fn lines(
-        &self,
-        now: Duration,
-        latency: Duration,
-    ) -> Vec<impl Iterator<Item = (Via, &Frame)>> {
-        let longest_stay = LIFE - (latency * BLOCKS_TO_COMMIT).min(LIFE / 2);
-        let busy = self.queues.values().filter(|queue| !queue.lanes.is_empty());
-        busy.map(|queue| queue.line(now, longest_stay)).collect()
+    pub fn lines(&self) -> Vec<impl Iterator<Item = (Via, &Frame)>> {
+        self.queues.values().filter(|queue| !queue.lanes.is_empty()).map(Queue::line).collect()
     }
 
     /// Leaves the requests that a final block has started out of every copy of one of its frames.
     pub fn settle(&mut self, network: &Network, settled: Branch<'_>, frame: &Frame) {
         let Some(queue) = self.queues.get_mut(&frame.submitter) else { return };
         for lane in queue.lanes.values_mut() {
-            let Some((copy, stay)) = lane.frames.remove(&name(frame)) else { continue };
+            let Some((copy, counts_from)) = lane.frames.remove(&name(frame)) else { continue };
             lane.weight -= copy.weight();
             if has_unused(settled, &copy) {
                 let rest = copy.only(network, |_, signed| settled.is_unused(signed.request.key));
                 lane.weight += rest.weight();
-                lane.frames.insert(name(frame), (rest, stay));
+                lane.frames.insert(name(frame), (rest, counts_from));
             }
         }
     }
@@ -251,14 +230,10 @@ impl Queues {
 }
 
 impl Queue {
-    fn line(&self, now: Duration, longest_stay: Duration) -> impl Iterator<Item = (Via, &Frame)> {
-        let stands = self.overloaded.get(&Hindrance::BlocksFull).is_some_and(|&until| now < until);
+    fn line(&self) -> impl Iterator<Item = (Via, &Frame)> {
         let frames = self.lanes.iter().flat_map(|(&(via, withdraws), lane)| {
-            let is_stale =
-                move |stay: &Stay| stands && !withdraws && stay.since + longest_stay < now;
-            lane.frames.values().filter(move |(_, stay)| !is_stale(stay)).map(move |(frame, _)| {
-                let age = first_id(frame).map_or(0, |id| id.time_ms());
-                ((!withdraws, if stands { !age } else { age }, via), frame)
+            lane.frames.values().map(move |(frame, _)| {
+                ((!withdraws, first_id(frame).map_or(0, |id| id.time_ms()), via), frame)
             })
         });
         let mut frames = Vec::from_iter(frames);

@@ -3,7 +3,8 @@
 //! 1. One cooperative, another in each view, goes first with one frame. So a heavy request fits some block.
 //! 2. Withdrawals have some room of their own. A heavy cooperative's could not all be aborted in time within an equal share.
 //! 3. Then goes whichever would have had the least of the block after its next frame. So a light cooperative
-//!    gets all that it asks for, and the heavy ones share the rest equally.
+//!    gets all that it asks for, and the heavy ones share the rest equally. A frame counts here as no more than an equal part of the
+//!    block, and equals go first in turn. Otherwise small frames could keep a large one out for good.
 //! 4. Requests that found no room in a stream stay behind. Each cooperative's first that is too heavy for its reserve claims a
 //!    [turn](Forecast::take_in_turn) there.
 
@@ -138,10 +139,11 @@ impl<'a> Serving<'a> {
         share: u32,
         is_due: fn(&Frame) -> bool,
     ) {
+        let equal_part = *room / lines.len() as u32;
         let rank = |at: usize, line: &mut Line<'a, _>| {
             let &(_, next): &(Via, &Frame) = line.frames.peek().filter(|_| line.cost < share)?;
-            is_due(next)
-                .then(|| Reverse((line.cost + next.weight().div_ceil(weight_per_leg(next)), at)))
+            let weight = next.weight().div_ceil(weight_per_leg(next)).min(equal_part);
+            is_due(next).then_some(Reverse((line.cost + weight, at)))
         };
         let ranks = lines.iter_mut().enumerate().filter_map(|(at, line)| rank(at, line));
         let mut ranks = BinaryHeap::from_iter(ranks);

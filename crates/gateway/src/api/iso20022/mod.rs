@@ -85,8 +85,7 @@ pub async fn send_message(
     let message = message.map_err(|Fault { code, words }| {
         Kind::InvalidRequest.because(format!("{}, the body is not taken: {words:.300}", code.0))
     })?;
-    let places =
-        gateway.batch_places.take_for_transfers(Instant::now(), message.transactions.len());
+    let places = gateway.batch_places.take_for_transfers(message.transactions.len());
     let call = Call { gateway: &gateway, deadline, seen };
     let queue_ends = Instant::now() + gateway.dispatcher.left_until(deadline.wait_ends) / 3;
     // One turn for the whole message, which leaves the line to the payments that are ready to be sent.

@@ -89,8 +89,7 @@ impl Bench {
     }
 
     fn fill(&self, inputs: &mut Inputs, view: u64, room: u32) {
-        let (parent, lines) =
-            (self.ledgers[0].settled(), self.queues.lines(Duration::ZERO, Duration::ZERO));
+        let (parent, lines) = (self.ledgers[0].settled(), self.queues.lines());
         let is_wanted = |request: &Request| is_fresh(parent, request, self.date_ms);
         let forecast = parent.forecast(view, self.date_ms, inputs);
         let picks = Serving::new(
@@ -283,26 +282,13 @@ fn what_expired_in_an_outage_takes_no_room_in_a_stream_from_what_is_new() {
 }
 
 #[test]
-fn a_standing_queue_passes_over_what_slow_blocks_could_not_commit_in_its_life() {
+fn small_frames_that_would_fill_every_block_do_not_keep_out_a_large_one() {
     let mut bench = Bench::new();
-    let is_offered = |bench: &Bench, now_ms, latency_ms| {
-        let [now, latency] = [now_ms, latency_ms].map(Duration::from_millis);
-        bench.queues.lines(now, latency).into_iter().flatten().count() > 0
-    };
-    bench.queue(0, 1, &[0], 1);
-    assert!(is_offered(&bench, 1_900, 500), "nothing has lapsed");
-
-    let requests = bench.take_requests();
-    let lapsing = bench.sign(requests);
-    bench.date_ms += 2 * Frame::START_WITHIN_MS;
-    (0..4).for_each(|_| _ = bench.block(0, 1, 0));
-    bench.queues.insert(Via::Client, lapsing, Duration::ZERO);
-    assert_eq!(bench.queues.sweep(bench.ledgers[0].settled(), Duration::ZERO), 1);
-
-    bench.queue(0, 1, &[0], 1);
-    assert!(!is_offered(&bench, 1_900, 500));
-    assert!(is_offered(&bench, 1_900, 50), "blocks are quick");
-    assert!(is_offered(&bench, 1_400, 5_000), "it is in the first half of its life");
+    bench.queue(NEIGHBOUR, 200, &[NEIGHBOUR], 1);
+    for payer in CARTEL {
+        (0..100).for_each(|_| _ = bench.queue(payer, 2, &[payer], 1));
+    }
+    assert!((1..=10).all(|view| bench.shares(view, 600).contains_key(&NEIGHBOUR)));
 }
 
 #[test]
