@@ -7,7 +7,7 @@
 **Status.** Record. [One loop](one-loop.md) is the first of its steps to be built.
 
 Two rounds of tuning [left the cost where it was](why-the-cost-did-not-halve.md), because the profile by function is flat. This study attributed it by work item instead, and then switched each item off.
-Its switches, its floor and its scripts are a patch against `76339acc`, which is `journal/cost-prototype.patch` in PROTOTYPE. Figures are measured unless they are marked as estimates.
+Its switches, its floor and its scripts are a patch against `76339acc`, which is `journal/cost-prototype.patch` in commit d8738fcf. Figures are measured unless they are marked as estimates.
 
 ## How it was measured
 
