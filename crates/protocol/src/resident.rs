@@ -57,6 +57,8 @@ pub struct Departure {
     pub entries: u64,
     /// That of its last notice.
     pub notices: u64,
+    /// The height of that shard's block that executed the move.
+    pub height: u64,
 }
 
 impl Departure {

@@ -1,6 +1,6 @@
-//! The council of the `amendments` schedule. It changes the network by `tallyport amend`, as an operator would.
+//! The council of a run. It changes the network by `tallyport amend`, as an operator would.
 //!
-//! Its two newcomers are outside the trace, so it checks their accounts itself, and the checker sees the rest.
+//! The two newcomers of the `amendments` schedule are outside the trace, so it checks their accounts itself, and the checker sees the rest.
 
 use std::{path::Path, process::Command, time::Duration};
 
@@ -40,23 +40,26 @@ pub struct Council<'a> {
     pub stage: &'a Stage,
     pub binary: &'a Path,
     pub size: Size,
+    /// The arguments of each `tallyport amend`. Without any, it follows the `amendments` schedule.
+    pub agenda: &'a [String],
     pub meter: &'a Meter<'a>,
 }
 
 impl Council<'_> {
-    /// Plays a round for each seat, spread over the run, and starts the new replicas.
+    /// Plays its rounds, and starts the new replicas.
     pub async fn sit(&self, clock: RunClock, duration_us: u64) -> Result<Vec<Act>> {
         let tending = async {
             loop {
                 self.stage.replicas.tend_successors()?;
+                self.stage.replicas.start_added()?;
                 sleep(TENDING_PAUSE).await;
             }
         };
         let sitting = async {
             let mut acts = Vec::new();
-            for round in 0..REPLICAS as u64 {
-                sleep_until(clock.instant(duration_us * round / REPLICAS as u64)).await;
-                for command in self.round(round) {
+            for (at_us, commands) in self.rounds(duration_us) {
+                sleep_until(clock.instant(at_us)).await;
+                for command in commands {
                     // A replica that retires takes its figures with it.
                     census::pids(self.stage.folder().path())
                         .into_iter()
@@ -73,6 +76,18 @@ impl Council<'_> {
         tokio::select! {
             failed = tending => failed,
             acts = sitting => acts,
+        }
+    }
+
+    /// Each round's time and its commands. An agenda begins a fifth of the way in, and the schedule has a round for each seat.
+    fn rounds(&self, duration_us: u64) -> Vec<(u64, Vec<String>)> {
+        let seats = REPLICAS as u64;
+        match self.agenda {
+            [] => (0..seats).map(|it| (duration_us * it / seats, self.round(it))).collect(),
+            agenda => vec![(
+                duration_us / 5,
+                agenda.iter().map(|it| format!("amend {}", it.replace(',', " "))).collect(),
+            )],
         }
     }
 
@@ -103,7 +118,7 @@ impl Council<'_> {
         let mut command = Command::new(self.binary);
         command
             .args(arguments.split(' '))
-            .args(["--timeout", "60", "--dir"])
+            .args(["--timeout", if self.agenda.is_empty() { "60" } else { "600" }, "--dir"])
             .arg(self.stage.folder().path());
         let output = spawn_blocking(move || command.output()).await??;
         let said =
@@ -114,6 +129,9 @@ impl Council<'_> {
 
     /// Takes the newcomers' accounts out of the final balances, and checks them.
     pub fn review(&self, balances: &mut Vec<Balance>, verdict: &mut Verdict) {
+        if !self.agenda.is_empty() {
+            return;
+        }
         let own = balances.extract_if(.., |it| it.account.cooperative >= self.size.cooperatives);
         let found = Vec::from_iter(own.map(|it| (it.balance, it.held)));
         let expected = [ISSUED - PAID, PAID].map(|each| (each * REPLICAS as u64, 0));

@@ -160,11 +160,10 @@ async fn follow(
         }
     }
     let Some(heights) = end.borrow().clone() else { return Ok(heard) };
-    let shard = client.network().shard_of(cooperative).expect("it has a feed");
     loop {
         let statement = client.statement(cooperative, heard.cursor).await?;
         heard.take(&statement.entries);
-        if statement.height < heights.get(shard) {
+        if statement.height < height_of(client, cooperative, &heights) {
             sleep(PAUSE).await;
         } else if heard.cursor >= statement.latest {
             return Ok(heard);
@@ -205,14 +204,20 @@ pub async fn latest_entry(
     cooperative: CooperativeId,
     heights: &Heights,
 ) -> Result<u64> {
-    let shard = auditor.network().shard_of(cooperative).expect("it has a feed");
     loop {
         let statement = auditor.statement(cooperative, u64::MAX).await?;
-        if statement.height >= heights.get(shard) {
+        if statement.height >= height_of(auditor, cooperative, heights) {
             return Ok(statement.latest);
         }
         sleep(PAUSE).await;
     }
+}
+
+/// The height of a cooperative's present shard, as its statements count that.
+fn height_of(client: &Client, cooperative: CooperativeId, heights: &Heights) -> u64 {
+    let network = client.network();
+    let shard = network.shard_of(cooperative).expect("it has a feed");
+    network.height_in(cooperative, network.epoch(), heights.get(shard))
 }
 
 impl Heard {

@@ -18,6 +18,7 @@ use crate::{
     evidence::Evidence,
     faults::Absence,
     history::Record,
+    moves::Move,
     service::Service,
     trace::Trace,
     workload::middle_half,
@@ -28,6 +29,7 @@ pub struct Observed {
     pub opening: Opening,
     pub histories: Vec<Vec<Record>>,
     pub absences: Vec<Absence>,
+    pub moves: Vec<Move>,
     pub recoveries: Vec<Recovery>,
     pub lying: Lying,
     pub balances: Vec<Balance>,
@@ -50,7 +52,7 @@ pub fn judge(plan: &Plan, trace: Trace, strikes: usize, observed: Observed) -> R
     let history = Vec::from_iter(histories.into_iter().flatten());
     let (entries, feeds) = observed.feeds.unzip();
     let mut evidence = Evidence {
-        moves: Vec::new(),
+        moves: observed.moves,
         trace,
         opening,
         history,
@@ -113,8 +115,10 @@ pub fn judge(plan: &Plan, trace: Trace, strikes: usize, observed: Observed) -> R
         flood: flooding,
         footprint: observed.gauge.finish(&service, plan.duration_us),
         usage,
-        blocks_per_s_per_shard: (!observed.blocks_per_s.is_empty())
-            .then(|| observed.blocks_per_s.values().sum::<f64>() / f64::from(size.shards)),
+        blocks_per_s_per_shard: (!observed.blocks_per_s.is_empty()).then(|| {
+            observed.blocks_per_s.values().sum::<f64>()
+                / (observed.blocks_per_s.len() as f64).max(size.shards.into())
+        }),
         blocks_per_s_by_shard: observed.blocks_per_s,
         service,
     };

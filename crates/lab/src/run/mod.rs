@@ -122,6 +122,8 @@ pub struct Plan {
     pub has_room: bool,
     /// What is done to the replicas meanwhile.
     pub faults: Option<Faults>,
+    /// The arguments of each `tallyport amend` that is run meanwhile.
+    pub agenda: Vec<String>,
     /// What the faults are drawn from.
     pub seed: u64,
     /// How many clients share the load, if not as many as it needs.
@@ -141,9 +143,13 @@ pub struct Plan {
 }
 
 impl Plan {
+    fn has_council(&self) -> bool {
+        self.faults == Some(Faults::Amendments) || !self.agenda.is_empty()
+    }
+
     fn check(&self, trace: &Trace) -> Result<()> {
         ensure!(
-            self.faults != Some(Faults::Amendments) || matches!(self.venue, Venue::Fresh { .. }),
+            !self.has_council() || matches!(self.venue, Venue::Fresh { .. }),
             "amendments cannot be undone, so they need a fresh network"
         );
         let reads_others = trace.operations().iter().any(|operation| {
@@ -229,7 +235,8 @@ impl Run {
         let (meter, first_cpu_s) = (Meter::start(folder.path()), fleet.as_ref().map(Fleet::cpu_s));
         let injector = Injector::new(stage, &auditor, &meter);
         let binary = &plan.build.tallyport();
-        let council = (plan.faults == Some(Faults::Amendments)).then_some(Council {
+        let council = plan.has_council().then_some(Council {
+            agenda: &plan.agenda,
             stage,
             binary,
             size,
@@ -265,13 +272,14 @@ impl Run {
         let history = histories.iter().flatten().chain(&drilled);
         let (mut balances, mut verdict) = self.closing(&auditor, history).await;
         council.iter().for_each(|it| it.review(&mut balances, &mut verdict));
-        let tips = survey::tips(&auditor).await;
+        let (tips, moves) = (survey::tips(&auditor).await, survey::moves(&auditor).await?);
         let drilled = drilling.map(|drilling| drilling.finish(&tips, &mut verdict));
         let drilled = OptionFuture::from(drilled).await.transpose()?;
         let feeds = followers.map(|followers| followers.finish(tips, &mut verdict));
         let feeds = OptionFuture::from(feeds).await.transpose()?;
         if let Some((fleet, usage)) = fleet.zip(gateways.as_mut()) {
             progress("verifying receipts");
+            subject.own.iter().try_for_each(|folder| folder.reread_amendments())?;
             fleet.review(&subject, findings, usage, &mut verdict).await?;
         }
         let lying = stage.adversary.review(stage, &auditor, &absences, &mut verdict).await;
@@ -283,6 +291,7 @@ impl Run {
             opening,
             histories,
             absences,
+            moves,
             recoveries,
             lying,
             balances,

@@ -107,6 +107,7 @@ impl OtherRun {
             opening,
             histories,
             absences: Vec::new(),
+            moves: Vec::new(),
             recoveries: Vec::new(),
             lying: Lying::default(),
             balances,

@@ -12,7 +12,7 @@ use rayon::slice::ParallelSliceMut;
 use tallyport::folder::NetworkFolder;
 use tallyport_client::{Client, Config, Heights};
 use tallyport_ledger::audit::{self, Position};
-use tallyport_protocol::{Account, AccountId, FAULTS, ShardId, wire};
+use tallyport_protocol::{Account, AccountId, CooperativeId, FAULTS, ShardId, wire};
 use tokio::{
     task::spawn_blocking,
     time::{Instant, sleep},
@@ -22,6 +22,7 @@ use crate::{
     balances::{Balance, Opening},
     check::{Kind, Verdict},
     history::Record,
+    moves::Move,
     translate,
 };
 
@@ -50,6 +51,25 @@ pub async fn tips(client: &Client) -> Heights {
     let statuses = join_all(client.network().shards().map(|shard| progress(client, shard))).await;
     let tips = statuses.into_iter().filter_map(|status| status?.tip);
     tips.map(|tip| (tip.header.shard, tip.header.height)).collect()
+}
+
+/// Where cooperatives have gone, and after which blocks.
+pub async fn moves(auditor: &Client) -> Result<Vec<Move>> {
+    let (network, mut moves) = (auditor.network(), Vec::new());
+    for cooperative in 0..network.manifest().cooperatives.len() as u32 {
+        let (id, mut departures) = (CooperativeId(cooperative), Vec::new());
+        let later = &network.stays(id)[1..];
+        while departures.len() < later.len() {
+            departures = auditor.statement(id, u64::MAX).await?.departures;
+        }
+        let each = later.iter().zip(departures);
+        moves.extend(each.map(|(stay, it)| Move {
+            cooperative,
+            to: stay.shard.0,
+            last_height: it.height,
+        }));
+    }
+    Ok(moves)
 }
 
 /// The accounts of a network that has no traffic, and the heights that they are as of.

@@ -260,7 +260,9 @@ impl Books {
         copying: &Copying,
     ) {
         let (own, summary) = (&self.cooperatives[slot], block.accounts.summary(slot));
-        let departure = Departure { entries: own.entries.count, notices: own.notices.count };
+        let height = block.parent.height;
+        let departure =
+            Departure { entries: own.entries.count, notices: own.notices.count, height };
         let offer = block.before.standing.offer_of(id);
         let handover = Handover {
             tables: tables_digest(own, summary),

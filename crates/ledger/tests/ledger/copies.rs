@@ -303,6 +303,18 @@ fn ids_of_a_wrong_date_are_sent_once_though_they_go_round_their_queue() {
 }
 
 #[test]
+fn an_id_that_is_forgotten_before_the_cursor_reaches_it_is_sent_all_the_same() {
+    let mut world = narrow(10, |it| it.rules.remembered_ids = 2);
+    let late = [(); 10].map(|()| world.signed("1:0=1 -> 1:1=1"));
+    world.copy(1, 2).complete_copy().play("wait 70000 \n block 1").submit(&late);
+    let admissions = |world: &World| {
+        late.iter().map(|it| world.admission(it.request.key).unwrap()).collect::<Vec<_>>()
+    };
+    assert_eq!(admissions(&world)[..8], [Admission::Forgotten; 8]);
+    assert!(!admissions(world.play("settle").finish_move(1)).contains(&Admission::Fresh));
+}
+
+#[test]
 fn a_block_copies_the_same_on_top_of_drafts_as_on_top_of_final_blocks() {
     let mut world = narrow(1_500, |_| ());
     world.copy(1, 2);

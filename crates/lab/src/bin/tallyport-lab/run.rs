@@ -108,6 +108,9 @@ pub struct RunArgs {
     /// Have every cooperative follow its feed, and check what the feeds say
     #[arg(long)]
     follow_feeds: bool,
+    /// Run `tallyport amend` with these arguments, parted by spaces or commas, such as "add-shard". Several run in turn, from a fifth of the way in
+    #[arg(long, value_name = "ARGUMENTS", conflicts_with_all = ["dir", "build", "drill", "flood"])]
+    amend: Vec<String>,
 }
 
 impl RunArgs {
@@ -147,6 +150,7 @@ impl RunArgs {
             floods,
             has_room: self.has_room,
             faults,
+            agenda: self.amend,
             seed,
             clients,
             gateways: self.gateways,

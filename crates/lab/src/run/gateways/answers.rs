@@ -8,6 +8,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 use tallyport_client::IdempotencyKey;
 use tallyport_protocol::RequestId;
+use tallyport_protocol::STAY_HEIGHTS;
 use uuid::Uuid;
 
 use super::door::is_transient;
@@ -195,7 +196,8 @@ pub fn read(reply: &Response<Bytes>) -> Option<Ending> {
         200 => {
             let Balance { balance, held, shard, height } =
                 serde_json::from_slice(reply.body()).ok()?;
-            let (balance, held, heights) = (Some(balance), Some(held), [(shard, height)].into());
+            let (balance, held, heights) =
+                (Some(balance), Some(held), [(shard, height % STAY_HEIGHTS)].into());
             Some(Ending { balance, held, heights, ..Ending::new(Outcome::Read, None) })
         }
         // Neither names a block, so the checker can only confirm that there is no such account.
