@@ -66,7 +66,7 @@ No change was timed alone at full size. This is what each part takes of the loop
 | The engine's calls, with the marker | 11 | 10 |
 | Queueing a replica's frame | 6 | 4 |
 
-The stopwatches took 7 in an earlier profile on another machine, and now take 3. The first commit alone, in unoptimized builds on a crowded machine, took 1.02 and 0.99 of its parent's CPU, which shows nothing.
+The stopwatches took 7 in an earlier profile on another machine, and now take 3.
 
 ## Why the prototype gained more
 
