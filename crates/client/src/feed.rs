@@ -202,7 +202,8 @@ impl Feed {
                 return Err(Error::Resumed);
             }
             let stands = standing.is_some_and(|number| self.await_sequel(number, &mut reading));
-            if let Some(count) = &self.count
+            // The count covers only the entries of former homes.
+            if let Some(count) = self.count.as_ref().filter(|it| self.stay_in(it).is_some())
                 && let Some(Reading::Former(entries, extracts)) =
                     reading.take_if(|it| matches!(it, Reading::Former(..)))
             {

@@ -1,8 +1,9 @@
 //! Whose word counts for a cooperative that has moved.
 
+use tallyport_client::Error;
 use tallyport_protocol::{
-    AccountId, Amendment, Change, CooperativeId, Header, Outcome, Reason, STAY_HEIGHTS, ShardId,
-    Signed, SignedRequest, Stamp, term,
+    AccountId, Amendment, Change, CooperativeId, Header, Outcome, QUORUM, REPLICAS, Reason,
+    STAY_HEIGHTS, ShardId, Signed, SignedRequest, Stamp, term,
     wire::{ToClient, ToReplica},
 };
 use tokio::spawn;
@@ -104,4 +105,27 @@ async fn a_balance_from_an_earlier_stay_on_the_same_shard_is_refused() {
     assert!(stage.client.balance(account).await.is_ok());
     [NEW_HOME, HOME].into_iter().for_each(|to| _ = move_to(&stage, to));
     assert!(stage.client.balance(account).await.is_err());
+}
+
+#[tokio::test(start_paused = true)]
+async fn an_id_was_never_decided_only_if_a_quorum_of_every_home_says_so_of_the_present_stay() {
+    let stage = stage();
+    let (key, second) = (stage.transfer(&[3]).request.key, ShardId(2));
+    let [_, before] = [second, NEW_HOME].map(|to| move_to(&stage, to));
+    let call = spawn(stage.client.lookup(key));
+    let deny = |shard: ShardId, epoch, count| {
+        shard
+            .replicas()
+            .take(count)
+            .for_each(|it| stage.say(it, ToClient::NotHere(epoch, vec![key])));
+    };
+    assert!(still_waits(&call).await);
+    deny(NEW_HOME, before + 1, REPLICAS);
+    deny(HOME, before + 1, REPLICAS);
+    for (epoch, count) in [(before, REPLICAS), (before + 2, REPLICAS), (before + 1, QUORUM - 1)] {
+        deny(second, epoch, count);
+        assert!(still_waits(&call).await, "{count} replicas in epoch {epoch}");
+    }
+    deny(second, before + 1, QUORUM);
+    assert!(matches!(call.await.unwrap(), Err(Error::NeverDecided(_))));
 }
