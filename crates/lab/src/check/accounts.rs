@@ -152,7 +152,10 @@ impl Review<'_> {
         let amount = amount(touch, fate);
         let is_held = is_debit && self.may_cross(fate);
         let earliest = self.chronology.earliest(self.stays, fate.sent_us);
-        if is_held && let Some(last) = self.hold_end(fate) {
+        // A co-payer can have pledged before a move brought it together with its submitter.
+        let is_co_payer = is_debit && transfer.submitter() != Some(self.account.cooperative);
+        let may_be_held = is_held || (is_co_payer && !self.case.homes.is_fixed(transfer));
+        if may_be_held && let Some(last) = self.hold_end(fate) {
             entries.holds.push(Hold { op: touch.op, amount, blocks: earliest..=last });
         }
         match decision {

@@ -60,6 +60,18 @@ fn a_copy_that_lacks_a_debit_is_found_out() {
 }
 
 #[test]
+fn only_a_co_payer_can_have_held_a_debit_that_a_move_has_made_local() {
+    for (text, kinds) in [("1:0=1 0:0=7 > 1:1=8", &[][..]), ("0:0=7 1:0=1 > 1:1=8", &[WrongRead])] {
+        let mut story = Story::new();
+        story.evidence.moves = vec![Move { cooperative: 0, to: 1, last_height: 50 }];
+        let op = story.commit(text, &[(1, 9)]);
+        story.linger(op);
+        story.read("0:0", 2, 40, 100, 7);
+        story.assert_finds(kinds);
+    }
+}
+
+#[test]
 fn a_decline_is_judged_at_the_shard_that_made_it() {
     let mut story = travelled();
     story.abort("0:0=100 > 1:0=100", Reason::InsufficientFunds, (3, 5));
