@@ -153,9 +153,9 @@ impl Directory {
         self.height_in(id, header.epoch(), header.height)
     }
 
-    /// The same, given the block's epoch and its own height.
+    /// The same, given the block's epoch and its own height, which may be a liar's word.
     pub fn height_in(&self, id: CooperativeId, epoch: u32, height: u64) -> u64 {
-        self.stay_in(id, epoch) as u64 * STAY_HEIGHTS + height
+        (self.stay_in(id, epoch) as u64 * STAY_HEIGHTS).saturating_add(height)
     }
 
     /// The resumes of the shards on which a cooperative lived at the time, oldest first, each with the epoch that it began.

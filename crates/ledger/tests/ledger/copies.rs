@@ -315,6 +315,13 @@ fn an_id_that_is_forgotten_before_the_cursor_reaches_it_is_sent_all_the_same() {
 }
 
 #[test]
+fn no_height_that_a_replica_claims_overflows_that_of_a_cooperative_which_has_moved() {
+    let mut world = chartered();
+    let network = &world.copy(1, 2).finish_move(1).network;
+    assert_eq!(network.height_in(ONE, network.epoch(), u64::MAX), u64::MAX);
+}
+
+#[test]
 fn a_block_copies_the_same_on_top_of_drafts_as_on_top_of_final_blocks() {
     let mut world = narrow(1_500, |_| ());
     world.copy(1, 2);
