@@ -80,10 +80,20 @@ Two attacks on the design, before any code, found what the readers would have go
 
 A row takes 28 bytes, and a block sends up to 256 KiB by the usual rules, which is 9,400 accounts. So 50,000 accounts take six blocks, and ten million take 1,070.
 
+The ledger alone was timed on an idle copy of ten million accounts, in a test build on a very busy machine. These are CPU times for each block, over four runs.
+
+| | Median | 99th percentile | All blocks |
+|---|--:|--:|--:|
+| Source | 1.3 to 1.6 ms | 2 to 3 ms | 1.3 to 1.8 s |
+| Destination, which hashes the batches and builds the trees | 4.9 to 5.5 ms | 13 to 45 ms | 5.6 to 7.7 s |
+
+**A failed attempt.** The destination's first block allocates all rows, and took 466 and 57 ms in two runs. Asking the allocator for zeroed memory, so that pages would come as they are written, gave 521 and 514 ms.
+Either the allocator clears memory that it reuses, or the time is not the allocation's. That was not traced, and the change was dropped.
+
 ## What remains
 
 - **Rows are not compressed.** Variable-length integers and no row numbers would make a part about a third of its size, in the stream, both logs and both backups. That is an estimate.
-- **The destination allocates a cooperative's rows in one step,** on the replica's thread.
+- **The destination allocates a cooperative's rows in one step,** on the replica's thread. At ten million that may cost it a view.
 - **After a move, a reader does not know how far its homes' dates have gone.** So a search by date that ends among pruned entries fails as too old, where it could have found that nothing is missing. The leaf would need each stay's era.
 - **Entries from a former home are verified under the client's lock,** and each read of them asks the present home first. The client keeps its links to a former home open.
 - **A source with more than two liars can send an index that does not fit its rows.** The digests agree, and a later transfer could then stop the destination's replicas. Such a shard already decides all of that cooperative's balances.
