@@ -13,7 +13,7 @@ use tallyport_net::{
 use tallyport_protocol::ReplicaId;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::fixture::{A, B, End, FAR, Fixture, PATIENCE, numbered};
+use crate::fixture::{A, B, End, FAR, Fixture, PATIENCE, eventually, numbered};
 
 const NAP: Duration = Duration::from_millis(300);
 
@@ -126,6 +126,29 @@ fn a_sleeper_goes_on_writing_a_frame_that_its_socket_had_no_room_for() {
     sleeper.end.links.coalesce_wakeups(FOR_EVER);
     sleeper.end.send(B, frame.clone());
     assert!(sleeper.run(async |_| peer.frame_from(A).await) == frame);
+}
+
+#[test]
+fn a_flush_writes_what_is_queued_while_the_reactors_thread_is_busy() {
+    let mut sleeper = Sleeper::new();
+    let mut peer = sleeper.meet(B);
+    sleeper.end.send(B, "before the sync");
+    sleeper.end.links.flush();
+    assert_eq!(sleeper.others.block_on(peer.frame_from(A)), "before the sync");
+}
+
+#[test]
+fn a_connection_opens_while_the_reactors_thread_is_busy() {
+    let mut sleeper = Sleeper::new();
+    let mut peer = sleeper.others.block_on(sleeper.fixture.replica(B));
+    peer.send(A, "waiting");
+    sleeper.end.send(B, "opened");
+    sleeper.others.block_on(eventually(async || {
+        sleeper.end.links.flush();
+        !peer.events.is_empty()
+    }));
+    assert_eq!(sleeper.others.block_on(peer.frame_from(A)), "opened");
+    sleeper.hear("waiting");
 }
 
 #[test]
