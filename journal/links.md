@@ -5,7 +5,7 @@
 **Decision.** Replicas and clients use one kind of authenticated TCP connection, built from commonware's handshake, AES-256-GCM
 and framing of our own. The consensus library's p2p layer is not used.
 
-**Status.** In force. TLS, which this entry dismisses unmeasured, was [built and measured later](tls-for-links.md), and lost.
+**Status.** In force, but for [how frames reach the loop](one-loop.md). TLS, which this entry dismisses unmeasured, was [built and measured later](tls-for-links.md), and lost.
 
 **Key numbers.** A frame of 200 bytes costs 14 to 23 µs of CPU when it is written alone, and 2.2 to 2.9 µs when ten share a
 write. Opening a connection costs 0.6 to 0.9 ms.

@@ -70,6 +70,8 @@ impl Sleeper {
 
     /// Whether a frame from this sender is heard only once a sleep of this length is over.
     fn sleeps_through(&mut self, duration: Duration, sender: &End) -> bool {
+        // A wake-up that came while the reactor was waking anyway would end the sleep's first wait.
+        self.run(async |_| tokio::task::yield_now().await);
         let start = Instant::now();
         self.end.links.coalesce_wakeups(duration);
         sender.send(A, "wake up");
