@@ -68,6 +68,8 @@ No change was timed alone at full size. This is what each part takes of the loop
 
 The stopwatches took 7 in an earlier profile on another machine, and now take 3.
 
+A client's cost was not measured. One try dealt two programs out to gateways, whose loads are too uneven for that.
+
 ## Why the prototype gained more
 
 It skipped admission, the shares, the rate limits and the loop's checks, and it handled a frame where it was read. All of those are a few instructions each, but each is a miss in a cache that 279 other processes have used since the last block.

@@ -49,6 +49,15 @@ The earlier shares are from profiles of three or four shards on a crowded Xeon, 
 | A worker checks co-payers' signatures | About 4.5% | 1.2%, where the worker was late |
 | The relay checks paths side by side, and makes four allocations fewer for each commit | Not isolated | 11%, of which the paths are half |
 
+## At a distance
+
+On separate machines [54% of the giant's transfers were refused](runs/the-time-of-the-main-job.md) beside idle cores, and the default `stream_weight` was suspected. With that default the simulator now refuses none:
+
+    tallyport-lab overload --workload national --rate 100000 --seconds 6 --until 6 --speed 450000 --gateways 3 \
+        --round-trip-ms 20 --shards 40 --cooperatives 400 --accounts-per-cooperative 2000 --seed 7
+
+Its p99 was 264 ms, in one run. The client's window had been replaced in between, and the simulator has no TCP, so either of those may have been the bound.
+
 ## What is left
 
 - **The relay's check of paths** stops only a careless liar, since one that makes up a header too is found out by the client. Checking a sample would save 5% of the slowest loop, and let the lab's liars delay more transfers.
