@@ -7,12 +7,7 @@ use tallyport_ledger::Branch;
 use tallyport_protocol::{Digest, ShardId};
 
 use super::{Done, Node};
-use crate::{
-    chain::{Finalized, work::work_of},
-    host::timeline::Step,
-    messages::PeerMessage,
-    storage::marker::Mark,
-};
+use crate::{chain::Finalized, host::timeline::Step, messages::PeerMessage, storage::marker::Mark};
 
 /// How often the slow timers are looked at.
 const TICK: Duration = Duration::from_millis(100);
@@ -260,7 +255,7 @@ impl Node {
             let date_ms = self.pacemaker.date_ms(&*host.clock);
             let elapsed_ms = self.chain.ledger().settled().elapsed_ms(date_ms);
             self.inspection.count_work(&finalized, elapsed_ms, host.clock.elapsed());
-            self.pacemaker.score(&block.header, work_of(&block.inputs), &*host.clock);
+            self.pacemaker.score(block, &*host.clock);
         }
         self.sync.saw_final(block);
         self.mempool.finalized(host, self.chain.ledger().settled(), &block.inputs);

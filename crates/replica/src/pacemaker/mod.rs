@@ -33,7 +33,7 @@ mod waits;
 use std::{sync::Arc, time::Duration};
 
 use tallyport_net::Clock;
-use tallyport_protocol::{Header, Network, ReplicaId};
+use tallyport_protocol::{Block, Network, ReplicaId};
 
 use self::{
     clocks::Clocks, demand::Demand, reputation::Reputation, timer::Timer, view_ages::ViewAges,
@@ -129,8 +129,12 @@ impl Pacemaker {
     /// Whether a block is so large that waiting would not make its child any cheaper. Senders at a
     /// distance aim at the timetable, so there only a want of room is worth leaving it.
     pub fn is_full(&self, weight: u32) -> bool {
+        fullness_percent(weight, self.full_weight()) == 100
+    }
+
+    fn full_weight(&self) -> u32 {
         let ample = if self.network.timing().in_step { u32::MAX } else { AMPLE_ROOM };
-        fullness_percent(weight, self.room().min(self.proposal_weight).min(ample)) == 100
+        self.room().min(self.proposal_weight).min(ample)
     }
 
     /// Notes how long another leader's block took to execute here.
@@ -149,9 +153,15 @@ impl Pacemaker {
     }
 
     /// See [`Reputation::score`].
-    pub fn score(&mut self, header: &Header, weight: u32, clock: &dyn Clock) {
+    pub fn score(&mut self, block: &Block, clock: &dyn Clock) {
         let when = (self.date_ms(clock), clock.elapsed());
-        self.reputation.score(header, weight, |peer| self.timer.is_gone(peer), when);
+        let full = self.full_weight();
+        self.reputation.score(
+            block,
+            |peer| self.timer.is_gone(peer),
+            |it| fullness_percent(it, full) == 100,
+            when,
+        );
     }
 
     /// Notes how much a peer would add to the block interval.

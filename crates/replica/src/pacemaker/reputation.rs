@@ -8,32 +8,33 @@
 //! |---|--:|
 //! | A block that came in time and failed, or that put the date ahead. The date then stands still, and senders cannot aim | 1 |
 //! | No block in time | 2 |
-//! | A block with under an eighth of the usual work, if a busy one follows | 2 |
-//! | A block that became final two thirds of an interval later than usual | 3 |
+//! | Under an eighth of the usual requests, if a busy block follows | 3 |
+//! | A block that became final two thirds of an interval later than usual, or between sites is dated before its slot | 3 |
 //! | No block, and a leader that has just gone | 5 |
 //!
 //! *Usual* is the median of the leaders' latest blocks, which f liars cannot move beyond the correct ones. Blocks are not compared in a shard
 //! that is idle or very short of CPU, nor while senders may be aiming wrong, since they then differ by themselves.
 //!
-//! A leader that was absent already is blamed again only by a replica that has waited for it, or refused its block.
+//! A leader that is absent already is blamed again only by a replica that has waited for it, or refused its block.
 //! Otherwise replicas whose benches differ could keep it out for ever, each on the evidence of the others' votes.
 
 use std::{mem, time::Duration};
 
 use itertools::Itertools;
-use tallyport_protocol::{FAULTS, Header, QUORUM, REPLICAS, Timing, leaders};
+use tallyport_protocol::{Block, FAULTS, Header, QUORUM, REPLICAS, Timing, leaders};
 
 use super::bench::{BAR, Bench, Charge};
+use crate::chain::work::work_of;
 
 /// The blame for each row of the table.
-const FAILED: f32 = 1.2 * BAR;
+const FAILED: f32 = 2.5 * BAR;
 const MISSING: f32 = 0.7 * BAR;
 const EMPTY: f32 = 0.6 * BAR;
 const LATE: f32 = 0.4 * BAR;
 const GONE: f32 = 0.24 * BAR;
 
-/// A shard whose blocks are usually lighter than this counts as idle.
-const BUSY_WEIGHT: u32 = 24;
+/// A shard whose blocks usually have fewer counts as idle.
+const BUSY_REQUESTS: usize = 8;
 
 pub(super) struct Reputation {
     timing: Timing,
@@ -53,7 +54,8 @@ pub(super) struct Reputation {
 
 #[derive(Clone, Copy, Debug, Default)]
 struct Turn {
-    weight: u32,
+    /// Liars can keep slices from a correct leader, but not these.
+    requests: usize,
     /// From its parent's date to its becoming final. A leader can date its own block as it likes.
     took_ms: u64,
 }
@@ -63,7 +65,9 @@ struct Turn {
 struct Latest {
     absent: u8,
     time_ms: u64,
-    weight: u32,
+    work: u32,
+    /// The date at which it became final here.
+    final_ms: u64,
 }
 
 impl Reputation {
@@ -104,9 +108,9 @@ impl Reputation {
     /// Judges the turn of a block that has just become final, at this date, and the turns since its parent's.
     pub fn score(
         &mut self,
-        header: &Header,
-        weight: u32,
+        Block { header, inputs }: &Block,
         is_gone: impl Fn(u8) -> bool,
+        is_full: impl Fn(u32) -> bool,
         (date_ms, now): (u64, Duration),
     ) {
         let leader = |view| leaders::leader(header.shard, view);
@@ -118,7 +122,12 @@ impl Reputation {
             }
         }
 
-        let latest = Latest { absent: header.absent, time_ms: header.time_ms, weight };
+        let latest = Latest {
+            absent: header.absent,
+            time_ms: header.time_ms,
+            work: work_of(inputs),
+            final_ms: date_ms,
+        };
         let parent = mem::replace(&mut self.latest, latest);
         let (leader, parents_leader) = (leader(header.view), leader(header.parent_view));
         let charge = |blame| Charge { leader, parents_leader, blame };
@@ -131,30 +140,42 @@ impl Reputation {
         }
 
         let (usual, last) = (self.usual_turn(header), self.turns[usize::from(leader)]);
-        let least_weight = usual.filter(|it| it.weight >= BUSY_WEIGHT).map(|it| it.weight / 8);
-        match least_weight {
-            Some(least) if weight >= least => charges.append(&mut self.empty),
-            // One light block can be chance.
-            Some(least) if weight == 0 || last.weight < least => self.empty.push(charge(EMPTY)),
-            Some(_) => {}
+        let requests = inputs.frames.iter().map(|it| it.items.len()).sum();
+        let busy = usual.filter(|it| it.requests >= BUSY_REQUESTS);
+        match busy.map(|it| it.requests / 8) {
+            Some(least) if requests >= least => charges.append(&mut self.empty),
+            // One such block can be chance.
+            Some(least) => self.empty.extend((last.requests < least).then(|| charge(EMPTY))),
             None => self.empty.clear(),
         }
+        let mut took_ms = date_ms.saturating_sub(parent.time_ms);
+        let is_slow = usual.is_some_and(|it| took_ms > self.longest_ms(it.took_ms, header));
+        // A parent that was late, or was dated early, makes no child late that follows it in good time.
+        let has_followed =
+            date_ms <= parent.final_ms + u64::from(self.timing.block_interval_ms) * 4 / 3;
         // Between sites, any work makes the next block due.
-        let was_due = if self.timing.in_step { parent.weight > 0 } else { least_weight.is_some() };
-        let took_ms = if was_due || !self.timing.in_step {
-            date_ms.saturating_sub(parent.time_ms)
-        } else {
-            last.took_ms
-        };
-        let is_late = |usual: Turn| took_ms > self.longest_ms(usual.took_ms, header);
-        charges.extend((was_due && usual.is_some_and(is_late)).then(|| charge(LATE)));
-        self.turns[usize::from(leader)] = Turn { weight, took_ms };
+        if (self.timing.in_step && parent.work == 0) || (is_slow && has_followed) {
+            took_ms = last.took_ms;
+        } else if is_slow && (self.timing.in_step || busy.is_some()) {
+            charges.push(charge(LATE));
+        }
+        self.turns[usize::from(leader)] = Turn { requests, took_ms };
+        // Only the child of a full block is due so soon. Senders count slots from such a date, and so aim one leader off.
+        let is_hasty =
+            header.time_ms < parent.time_ms + u64::from(self.timing.block_interval_ms / 2);
+        if is_hasty
+            && self.timing.in_step
+            && usual.is_some()
+            && !is_full(parent.work.saturating_mul(2))
+        {
+            charges.push(charge(LATE));
+        }
 
         self.bench.review(&charges, now);
         for charge in charges {
             let (shard, view) = (header.shard.0, header.view);
             let bench = Vec::from_iter(self.bench.leaders());
-            tracing::debug!(shard, view, ?charge, weight, took_ms, ?bench, "a bad turn");
+            tracing::debug!(shard, view, ?charge, requests, took_ms, ?bench, "a bad turn");
         }
     }
 
@@ -170,12 +191,16 @@ impl Reputation {
         (header.parent_view + 1..header.view).take(judged).filter_map(move |view| {
             let leader = leaders::leader(header.shard, view);
             let (had_chance_in, is_suspect) = self.chances[usize::from(leader)];
-            let blame = match had_chance_in == view {
-                false if self.latest.absent & (1 << leader) != 0 => return None,
-                _ if is_gone(leader) => GONE,
-                true if is_suspect => FAILED,
-                _ => MISSING,
+            let had_chance = had_chance_in == view;
+            let blame = match is_gone(leader) {
+                _ if !had_chance && self.latest.absent & (1 << leader) != 0 => return None,
+                true => GONE,
+                false if had_chance && is_suspect => FAILED,
+                false => MISSING,
             };
+            // The parent is no excuse for a block that came in time, nor for a leader that some have benched.
+            // All count that leader's first skipped turn alike, which brings their benches together.
+            let parents_leader = if had_chance && !is_suspect { parents_leader } else { leader };
             Some(Charge { leader, parents_leader, blame })
         })
     }
@@ -185,12 +210,12 @@ impl Reputation {
         let present = (0..REPLICAS).filter(|it| header.absent & (1 << it) == 0);
         let turns = present.map(|it| self.turns[it]);
         let middle = turns.clone().count() / 2;
-        let weight = turns.clone().map(|it| it.weight).sorted().nth(middle)?;
+        let requests = turns.clone().map(|it| it.requests).sorted().nth(middle)?;
         let took_ms = turns.map(|it| it.took_ms).sorted().nth(middle)?;
         let slowest_ms = 3 * u64::from(self.timing.block_interval_ms) + self.timing.news_delay_ms();
         let is_steady =
             (1..=slowest_ms).contains(&took_ms) && self.upset + REPLICAS as u64 <= header.view;
-        is_steady.then_some(Turn { weight, took_ms })
+        is_steady.then_some(Turn { requests, took_ms })
     }
 
     /// The most time that this block may have taken. Leaders differ in distance, and a skipped view takes a crossing.
