@@ -61,7 +61,7 @@ impl Membership {
     }
 
     /// The most once-keys in one of its tables, on a shard with so many cooperatives.
-    pub(crate) fn key_limit(&self, table: OnceTable, residents: usize) -> u64 {
+    pub fn key_limit(&self, table: OnceTable, residents: usize) -> u64 {
         self.key_limits[table.index()].unwrap_or(table.shared_keys() / residents as u64)
     }
 }

@@ -122,7 +122,7 @@ fn a_shard_that_could_not_work_is_refused() {
 }
 
 #[test]
-fn the_runbook_adds_a_shard_to_a_deployment() {
+fn the_runbook_adds_a_shard_to_a_deployment_and_moves_a_cooperative_there() {
     let mut deployment = Deployment::before("## Upgrading");
     deployment.wait_until_all_vote();
     deployment.follow(MANUAL.split_once("### A new member").unwrap().0);
@@ -142,5 +142,8 @@ fn the_runbook_adds_a_shard_to_a_deployment() {
     let host = deployment.hosts[0].clone();
     deployment.on(&host, "tallyport deploy probe --dir $HOST").exits(0).says("21 of 21");
     deployment.on(&host, "tallyport deploy restart --dir $HOST").exits(0);
+    let steps = RUNBOOK.split_once("## Moving a cooperative").unwrap().1;
+    deployment.follow(steps.split_once("\n## ").unwrap().0);
+    deployment.scratch.json("transfer --dir cooperatives --from 1:7=5.00 --to 0:1=5.00", 0);
     deployment.scratch.json("audit --dir auditor", 0);
 }

@@ -627,7 +627,7 @@ fn programs_follow_a_resume_that_overrules_amendments_which_no_store_had() {
 }
 
 /// Its URL, and the bodies that it has taken.
-fn webhook_receiver() -> (String, mpsc::Receiver<String>) {
+pub fn webhook_receiver() -> (String, mpsc::Receiver<String>) {
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let url = format!("http://{}/", listener.local_addr().unwrap());
     let (taken, posts) = mpsc::channel();

@@ -88,7 +88,7 @@ fn payers_at_three_cooperatives_pay_once_all_have_signed() {
 }
 
 /// Makes a transfer of 10 from each payer. Returns it, and where its signatures go.
-fn propose(caller: &Caller, payers: &[&str]) -> (Value, String) {
+pub fn propose(caller: &Caller, payers: &[&str]) -> (Value, String) {
     let debits = Vec::from_iter(payers.iter().map(|payer| leg(payer, 10)));
     let body = json!({ "debits": debits, "credits": [leg("0:1", 10 * payers.len() as u64)] });
     let made = caller.post("/v1/transfers", "joint", &body).is(202);

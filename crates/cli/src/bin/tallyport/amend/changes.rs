@@ -10,7 +10,7 @@ use tallyport_protocol::{
     PublicKey, Replica, ReplicaId, ShardId, Timing,
 };
 
-use super::{formats::Readiness, growth, key_room::KeyRoom, resumes, seats::await_nominee};
+use super::{formats::Readiness, growth, key_room::KeyRoom, moves, resumes, seats::await_nominee};
 use crate::session::Session;
 
 /// A change as it is typed. A key that is left out is made in the folder, unless the change is only proposed.
@@ -28,6 +28,8 @@ pub enum Wish {
     },
     /// Add a shard, with the next number and no cooperative
     AddShard(growth::Args),
+    /// Move cooperatives to another shard, while they go on paying. With --propose, it writes the next amendment that this needs
+    Move(moves::Args),
     /// Stop a cooperative's accounts from paying, being paid and changing
     Suspend {
         #[arg(value_name = "COOP", help = "The cooperative")]
@@ -233,6 +235,10 @@ impl Wish {
                 readiness.check(session, &changes).await?;
                 key_room.check(session).await?;
             }
+            Self::Move(args) => {
+                moves::await_copies_for(session, &changes).await?;
+                args.check_room(session).await?;
+            }
             Self::Halt { shards } => _ = resumes::lost(session, shards).await?,
             Self::Resume(args) => args.check_backups(session).await?,
             _ => {}
@@ -292,6 +298,7 @@ impl Wish {
                     .collect());
             }
             Self::AddShard(args) => return args.changes(folder, network, makes_keys),
+            Self::Move(args) => return args.changes(network),
             Self::Suspend { cooperative } => {
                 let (cooperative, membership) = member(cooperative)?;
                 ensure!(!membership.is_suspended, "cooperative {cooperative} is suspended already");

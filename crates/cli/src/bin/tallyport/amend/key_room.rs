@@ -1,17 +1,26 @@
-//! Whether each cooperative's ISO 20022 traffic fits its limit of once-keys, which begins to apply with format 3.
+//! Whether cooperatives fit their limits of once-keys, which begin to apply with format 3, and which a move can lower.
+
+use std::collections::BTreeSet;
 
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
+use itertools::iproduct;
 use tallyport_gateway::count_iso_keys;
-use tallyport_protocol::{Change, CooperativeId, OnceTable};
+use tallyport_protocol::{Change, CooperativeId, OnceName, OnceTable, ShardId};
 
-use crate::{answer::note, session::Session};
+use crate::{
+    answer::{note, warn},
+    session::Session,
+};
 
 /// How many cooperatives are counted at once.
 const AT_ONCE: usize = 8;
 
 /// A limit that nobody has stated must be this many times the count, since the next five days may be busier.
 const SLACK: u64 = 2;
+
+/// A move may lower a limit only if the count is then at most this part of it. Above that, the gateway's alert fires.
+const MOST_PERCENT: u64 = 80;
 
 #[derive(clap::Args)]
 pub struct KeyRoom {
@@ -74,6 +83,44 @@ impl KeyRoom {
         );
         Ok(())
     }
+}
+
+/// Refuses a move that leaves a cooperative short. A limit that nobody has stated is an equal share of its shard's.
+pub async fn check_move(
+    session: &Session,
+    arrivals: &BTreeSet<CooperativeId>,
+    to: ShardId,
+) -> Result<()> {
+    let network = session.network();
+    let residents = BTreeSet::from_iter(network.residents(to).iter().chain(arrivals).copied());
+    let lowered =
+        Vec::from_iter(iproduct!(&residents, OnceTable::ALL).filter_map(|(&id, table)| {
+            let limit = network.membership(id)?.key_limit(table, residents.len());
+            (limit < network.key_limit(id, table)).then_some((id, table, limit))
+        }));
+    if lowered.is_empty() {
+        return Ok(());
+    }
+    let Some(keys) = session.auditor_credentials().ok().filter(|it| it.check(network).is_ok())
+    else {
+        warn(format!(
+            "the move lowers limits of once-keys on shard {to}, and only the auditor's key can check that those suffice"
+        ));
+        return Ok(());
+    };
+    let client = &session.connect(keys)?;
+    let lack = |(id, table, limit)| async move {
+        let count = client.once_record(id, table, OnceName([0; 16]).line(0)).await?.count;
+        let line = format!("  cooperative {id} has {count} of {table}, and could have {limit}\n");
+        anyhow::Ok(if count * 100 > limit * MOST_PERCENT { line } else { String::new() })
+    };
+    let lines: String = stream::iter(lowered).map(lack).buffered(AT_ONCE).try_collect().await?;
+    ensure!(
+        lines.is_empty(),
+        "the cooperatives of shard {to} share its once-keys, so the move would leave these too few:\n\
+         {lines}State their limits first, with `amend limits COOP` and --keys or --payroll-keys"
+    );
+    Ok(())
 }
 
 fn parse_limit(text: &str) -> Result<(CooperativeId, u64), &'static str> {

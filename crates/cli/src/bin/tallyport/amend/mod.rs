@@ -6,6 +6,7 @@
 //! | `changes` | The flags of each change |
 //! | `formats` | Whether the replicas can run a new format |
 //! | `growth` | Adding shards |
+//! | `moves` | Moving cooperatives to another shard |
 //! | `rekey` | A cooperative's change of its own key, which needs its recovery key and not the council |
 //! | `resumes` | Halting a lost shard, and resuming it |
 //! | `seats` | Replacing a replica |
@@ -17,6 +18,7 @@ mod changes;
 mod formats;
 mod growth;
 mod key_room;
+mod moves;
 mod rekey;
 mod resumes;
 mod seats;
@@ -130,6 +132,7 @@ pub async fn run(Args { session, propose, command }: Args) -> Result<Answer> {
     let open = || Session::open(&session);
     match (command, propose) {
         (Command::Change(wish), Some(file)) => propose_change(&open()?, &wish, &file).await,
+        (Command::Change(Wish::Move(args)), None) => moves::run(&open()?, &args).await,
         (Command::Change(wish), None) => enact_wish(&open()?, &wish).await,
         (Command::Issue(args), _) => supply::run(session, args, Transfer::issue).await,
         (Command::Redeem(args), _) => supply::run(session, args, Transfer::redemption).await,
