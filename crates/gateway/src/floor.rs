@@ -193,3 +193,31 @@ impl Keeper for Floor {
         true
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use tallyport_protocol::{Amount, Manifest, Opening, Rules};
+
+    use super::*;
+
+    #[test]
+    fn a_pool_starts_from_its_last_write_and_each_of_its_folders_from_a_recent_one() {
+        let opening = Opening::Generated { accounts_per_cooperative: 1, balance: Amount(1) };
+        let (manifest, _) =
+            Manifest::generate(1, 3, opening, Rules::new(1, 3), 20_000, &mut rand::rng());
+        let network = LiveNetwork::from(Arc::new(Network::new(manifest).unwrap()));
+        let root = tempfile::tempdir().unwrap();
+        let open = |ids: &[u32]| {
+            let folders =
+                ids.iter().map(|&id| (CooperativeId(id), root.path().join(id.to_string())));
+            Floor::open(folders, network.clone()).unwrap()
+        };
+        let (floor, _) = open(&[0, 1, 2]);
+        for height in 1..=8 {
+            let heights = [(ShardId(0), height)].into_iter().collect();
+            floor.write(&Seen { heights, ..Seen::default() }).unwrap();
+            assert_eq!(open(&[0, 1, 2]).1.heights.get(ShardId(0)), height);
+        }
+        assert_eq!([0, 1, 2].map(|id| open(&[id]).1.heights.get(ShardId(0))), [7, 8, 6]);
+    }
+}
