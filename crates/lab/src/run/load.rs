@@ -38,8 +38,9 @@ use crate::{
     trace::{Action, Op, Trace},
 };
 
-/// What one thread is given, with room to spare.
-const OPERATIONS_PER_CLIENT_PER_S: usize = 9_000;
+/// How many operations a second one thread is given, with room to spare. Each client of a pool checks every shard's certificates for itself.
+const POOLED_PER_S: usize = 3_500;
+const CALLED_PER_S: usize = 9_000;
 
 /// Long enough to ride out any scheduled outage.
 pub const DEADLINE: Duration = Duration::from_secs(60);
@@ -70,8 +71,10 @@ impl Load {
             config.window = config.window.max(busiest_second_of_one(trace));
         }
         let mut load = Self::default();
-        let mut shares =
-            share_out(trace, plan.clients.map_or_else(|| clients_for(trace), NonZero::get));
+        let mut shares = share_out(
+            trace,
+            plan.clients.map_or_else(|| threads_for(trace, POOLED_PER_S), NonZero::get),
+        );
         for flood in &plan.floods {
             set_apart(flood.cooperative, trace, &mut shares);
         }
@@ -110,7 +113,8 @@ impl Load {
     /// Connects as many callers as the trace needs to these gateways. They will keep about
     /// `plan.receipts` claims.
     pub async fn through(directory: &Directory, trace: &Arc<Trace>, plan: &Plan) -> Result<Self> {
-        let (mut load, shares) = (Self::default(), share_out(trace, clients_for(trace)));
+        let (mut load, shares) =
+            (Self::default(), share_out(trace, threads_for(trace, CALLED_PER_S)));
         let (callers, stride) = (shares.len(), plan.receipts.stride(trace.operations().len()));
         for ops in shares {
             let mut loads = BTreeMap::new();
@@ -193,11 +197,11 @@ pub fn new_runtime() -> io::Result<Runtime> {
 }
 
 /// Enough for the trace's busiest second, on at most half of the cores.
-fn clients_for(trace: &Trace) -> usize {
+fn threads_for(trace: &Trace, per_thread: usize) -> usize {
     let seconds = trace.operations().chunk_by(|a, b| a.at_us / 1_000_000 == b.at_us / 1_000_000);
     let peak = seconds.map(<[_]>::len).max().unwrap_or(0);
     let cores = thread::available_parallelism().map_or(1, NonZero::get);
-    peak.div_ceil(OPERATIONS_PER_CLIENT_PER_S).min(cores / 2).max(1)
+    peak.div_ceil(per_thread).min(cores / 2).max(1)
 }
 
 /// The most operations that one cooperative performs in one second.
