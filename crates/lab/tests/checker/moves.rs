@@ -94,7 +94,7 @@ fn a_feed_goes_on_through_each_stay_in_turn() {
         let commits = [(0, (0, 49)), (1, (1, 4)), (2, (1, 6))].map(|(member, (shard, height))| {
             let heights = [(shard, height), (2, 10 + member)];
             story.commit(&format!("2:0=1 > 0:{member}=1"), &heights);
-            (format!("0:{member}").parse().unwrap(), height)
+            (format!("0:{member}").parse().unwrap(), u64::from(shard) * 10_u64.pow(12) + height)
         });
         let entries =
             (1..).zip(order.map(|it| commits[it])).map(|(number, (account, height))| Entry {

@@ -59,6 +59,15 @@ fn a_workload_goes_through_gateways_and_their_receipts_and_feeds_are_checked() {
 }
 
 #[test]
+fn a_shard_is_added_and_cooperatives_move_to_it_under_load() {
+    let load = "--workload clearing --rate 150 --seconds 10 --follow-feeds";
+    let agenda = "--amend add-shard --amend move,1,2,--to,2 --amend move,1,--to,0";
+    let (_, evidence) = Bench::new().clean_run(&format!("{SMALL} {load} {agenda}"));
+    let moves = Vec::from_iter(evidence.moves.iter().map(|it| (it.cooperative, it.to)));
+    assert_eq!(moves, [(1, 2), (1, 0), (2, 2)]);
+}
+
+#[test]
 fn gateways_that_coalesce_wakeups_answer_every_call() {
     let coalescing = "--block-interval-ms 60";
     let load = "--workload clearing --rate 150 --seconds 3 --follow-feeds";
