@@ -4,7 +4,7 @@
 
 **Decision.** `gateway --as 1,2,3` runs a whole gateway for each cooperative, with its own threads, client and stores, behind one port. A call's token says whose it is.
 
-**Status.** In force. It has been tested with three cooperatives, and not measured with hundreds.
+**Status.** The door and the tokens are in force. The cooperatives of one shard now [share a thread and a client](a-providers-pool.md) too.
 
 **Key numbers.** Each cooperative has an equal part of a quarter of all connections for its spenders alone. Sharing a process saves no CPU.
 

@@ -5,7 +5,7 @@
 **Decision.** With two settings, a gateway on one site reads its callers and sends one frame just before each block. Its relay holds the other shards'
 proofs until home's next block. So it wakes about twice a block, and not for each call, frame and proof. **They stay off by default, because they lengthen p99.** A busy gateway sends full packets though its home lags, and halves a standing queue of batches.
 
-**Status.** In force. **The bar of 0.6 times `02298fda` is missed: the settings give 0.75 times, the default 1.1 times, and the timing of four sites 1.0 times.** 400 gateways and 280 replicas did not carry 50,000 a second on 32 cores.
+**Status.** The settings are now [the default from 20 shards on](a-lone-gateway-by-default.md). At the time: **The bar of 0.6 times `02298fda` is missed: the settings give 0.75 times, the default 1.1 times, and the timing of four sites 1.0 times.** 400 gateways and 280 replicas did not carry 50,000 a second on 32 cores.
 The two rules for an overload of batches were measured only on a busy machine, so T28 is not shown to be mended for batches.
 
 **Key numbers.** With the settings, 160 gateways at 125 a second each take 398 to 425 µs a transfer, against 537 to 589 µs. p99 is 159 to 166 ms, against 154 and 156 ms and one run of 907 ms.
