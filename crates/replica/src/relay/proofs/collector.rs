@@ -263,7 +263,9 @@ impl Collector {
             clients: Clients::new(),
             since: now,
         });
-        commit.lacking = SmallVec::from_slice(&others);
+        // A payee may have moved since it was first owed, and its former shard's source still owes it.
+        commit.lacking.retain(|it| !others.contains(it));
+        commit.lacking.extend_from_slice(&others);
         clients.iter().for_each(|&client| enrol(&mut commit.clients, client));
     }
 

@@ -176,6 +176,19 @@ fn a_client_is_not_woken_for_half_a_receipt_unless_the_rest_is_overdue() {
     assert_eq!(scene.after(scene.patience_ms()).passed_on, [(CLIENT, one.shard)]);
 }
 
+/// Cooperative 5 stands for cooperative 1 after a move to shard 2.
+#[test]
+fn a_proof_stays_owed_though_its_payee_has_moved_by_the_time_of_a_lookup() {
+    let mut scene = Scene::new();
+    let decision = scene.commit(&[1, 2]);
+    let [former, other] = scene.after(0).subscribed.try_into().unwrap();
+    let (_, moved) = scene.transfer(&[5, 2]);
+    scene.collector.looked_up(CLIENT, [(&decision, &moved)].into_iter(), scene.now);
+    let passed_on = [other, former].map(|it| scene.prove(it, decision).passed_on.len());
+    assert_eq!(passed_on, [0, 2]);
+    assert!(!scene.collector.owes_anything());
+}
+
 #[test]
 fn a_relay_that_lags_gives_its_source_that_much_longer_for_each_of_two_blocks() {
     let mut scene = Scene::new();
