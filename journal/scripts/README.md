@@ -20,6 +20,8 @@ unshare --net --pid --mount --fork --mount-proc --kill-child sh -c 'ip link set 
 `pay-once/run.py SEED` repeats keys, payrolls and ISO 20022 under faults, through an upgrade, a resume and a successor, and holds every answer against the statements.
 It needs only faketime. Its `OLD_BIN` has the binaries of 76339acc, and its `CONTROL=1` pays one debt twice, which it must report.
 
+`moves-from-outside/run.py SEED SCENARIO` adds moves, an added shard, floods, feeds and webhooks to that. It needs the same.
+
 `clocks/wrong-dates.py BINARIES SEED SECONDS` moves each shard's clocks at random, and holds final figures, reservations and returns to their promises. It needs faketime and duckdb.
 
 `machines/` is no test of a bug. It made [the runs that say where the time goes](../runs/the-time-of-the-main-job.md), and each of its scripts says what it needs.

@@ -101,11 +101,11 @@ class Node:
 
 
 class Network:
-    def __init__(self, number: int, binary: str, *flags: str):
+    def __init__(self, number: int, binary: str, *flags: str, cooperatives: int = 4):
         self.number, self.home, first = number, Path(f"network-{number}").absolute(), 7400 + 100 * number
         self.dir = self.home / "dev"
         self.home.mkdir()
-        words = f"dev --dir {self.dir} --port {first} --shards 2 --cooperatives 4 --currency EUR --no-gateways".split()
+        words = f"dev --dir {self.dir} --port {first} --shards 2 --cooperatives {cooperatives} --currency EUR --no-gateways".split()
         dev = subprocess.Popen([binary, *words, *flags], stdout=subprocess.PIPE, text=True)
         if not any(re.search(r"\bready\b", line) for line in dev.stdout):
             raise CannotRun("dev made no network")
@@ -165,7 +165,7 @@ class Network:
             reader.start()
             reader.await_ready()
             get = lambda path: http_call(reader.host, reader.port, path, headers={"Authorization": f"Bearer {token(cooperative)}"})
-            for _ in range(200):
+            for _ in range(2000):
                 status, text = get(path)
                 if status == 200:
                     page = json.loads(text)

@@ -175,19 +175,20 @@ def main() -> None:
     repeat_all("every debt on the successor", debts)
 
 
-os.chdir(tempfile.mkdtemp(prefix=f"pay-once-{SEED}-"))
-say("seed", SEED, "in", os.getcwd())
-try:
-    main()
-except CannotRun as error:
-    errors.append(f"it could not go on: {error}")
-try:
-    time.sleep(3)
-    entries.extend(World.network.statements())
-finally:
-    World.network.stop()
-    owed = {it.name: {"kind": it.kind, "by_line": getattr(it, "by_line", False), "versions": it.versions} for it in debts}
-    record = {"opening": OPENING, "debts": owed, "calls": calls, "entries": entries, "faults": dealt}
-    Path("record.json").write_text(json.dumps(record))
-    print(*errors, sep="\n")
-sys.exit(report(json.loads(Path("record.json").read_text())) or 2 * bool(errors))
+if __name__ == "__main__":
+    os.chdir(tempfile.mkdtemp(prefix=f"pay-once-{SEED}-"))
+    say("seed", SEED, "in", os.getcwd())
+    try:
+        main()
+    except CannotRun as error:
+        errors.append(f"it could not go on: {error}")
+    try:
+        time.sleep(3)
+        entries.extend(World.network.statements())
+    finally:
+        World.network.stop()
+        owed = {it.name: {"kind": it.kind, "by_line": getattr(it, "by_line", False), "versions": it.versions} for it in debts}
+        record = {"opening": OPENING, "debts": owed, "calls": calls, "entries": entries, "faults": dealt}
+        Path("record.json").write_text(json.dumps(record))
+        print(*errors, sep="\n")
+    sys.exit(report(json.loads(Path("record.json").read_text())) or 2 * bool(errors))
