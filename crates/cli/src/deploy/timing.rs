@@ -39,14 +39,23 @@ fn nearest_accepted(shards: u16, timing: &Timing) -> Timing {
     let quickest = Timing::for_round_trip(shards.min(MANY_SHARDS), round_trip_ms);
     let furthest = Timing::for_round_trip(shards, MAX_ROUND_TRIP_MS);
     let least_ahead_ms = if usual.in_step { usual.send_ahead_ms } else { 0 };
+    let heartbeat_ms = timing.heartbeat_ms.clamp(usual.heartbeat_ms, slowest_heartbeat_ms(&usual));
+    let timeout_ms = |it: &Timing, beat_ms| it.leader_timeout_ms - it.heartbeat_ms + beat_ms;
     Timing {
-        block_interval_ms: (timing.block_interval_ms)
-            .clamp(quickest.block_interval_ms, usual.heartbeat_ms),
-        leader_timeout_ms: (timing.leader_timeout_ms)
-            .clamp(usual.leader_timeout_ms, furthest.leader_timeout_ms),
+        block_interval_ms: timing.block_interval_ms.clamp(quickest.block_interval_ms, heartbeat_ms),
+        heartbeat_ms,
+        leader_timeout_ms: timing.leader_timeout_ms.clamp(
+            timeout_ms(&usual, heartbeat_ms),
+            timeout_ms(&furthest, slowest_heartbeat_ms(&furthest)),
+        ),
         least_legs_per_s: timing.least_legs_per_s,
         send_ahead_ms: timing.send_ahead_ms.clamp(least_ahead_ms, furthest.send_ahead_ms),
         read_ahead_ms: timing.read_ahead_ms.min(furthest.read_ahead_ms),
         ..usual
     }
+}
+
+/// Between distant sites, a block may be given four crossings and 20 ms of work.
+fn slowest_heartbeat_ms(usual: &Timing) -> u32 {
+    usual.heartbeat_ms.max(2 * usual.round_trip_ms + 20)
 }

@@ -176,6 +176,13 @@ fn a_timing_that_cannot_keep_the_ten_seconds_is_refused_at_every_join() {
         send(scratch, "sent.toml", &manifest, |it| it.timing = timing);
         scratch.json(JOIN, 0);
     }
+    // What 0.2.0 assembled for the longest round trip.
+    send(scratch, "sent.toml", &manifest, |it| {
+        let (block_interval_ms, heartbeat_ms, leader_timeout_ms) = (420, 420, 670);
+        let usual = Timing::for_round_trip(2, 200);
+        it.timing = Timing { block_interval_ms, heartbeat_ms, leader_timeout_ms, ..usual };
+    });
+    scratch.json(JOIN, 0);
     let patient = "sed -i 's/^vote_deadline_ms.*/vote_deadline_ms = 20000/' plan.toml";
     scratch.shell(patient).exits(0);
     scratch.run("deploy keygen --dir new --auditor").exits(2).says("cannot keep the promise");
