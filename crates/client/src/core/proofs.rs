@@ -60,6 +60,8 @@ impl Proofs {
     pub fn follow_placement(&mut self, network: &Network) -> ShardId {
         if self.epoch != network.epoch() && self.of_home().is_none() {
             self.place(network);
+            // A proof of the new home's is from before the move, when it only took part.
+            *self.involve(self.home) = None;
         }
         self.home
     }
