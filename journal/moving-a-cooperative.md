@@ -76,7 +76,9 @@ Two attacks on the design, before any code, found what the readers would have go
 
 ## Measured
 
-[`scripts/moving/measure.py`](scripts/moving/measure.py) runs both cases on real processes, with the lab's checker.
+[`scripts/moving/measure.py`](scripts/moving/measure.py) has the two cases that matter, on real processes and with the lab's checker: `large`, and `growth` from four shards to sixteen.
+**Neither has been run at full size.** One small run of `large` moved a million accounts in 8.1 s, while that cooperative sent 2,000 transfers a second and two others as many.
+None of 160,000 failed, the checker found nothing, and the mover waited 561 ms at most. That was a test build on six busy cores, so its latencies say nothing about the neighbours.
 
 A row takes 28 bytes, and a block sends up to 256 KiB by the usual rules, which is 9,400 accounts. So 50,000 accounts take six blocks, and ten million take 1,070.
 
@@ -92,9 +94,13 @@ Either the allocator clears memory that it reuses, or the time is not the alloca
 
 ## What remains
 
+- **The measurements:** `measure.py large --accounts 10000000 --rate 10000 --seconds 70` and `measure.py growth --accounts 50000 --rate 5000 --seconds 80`, on a quiet machine.
+  `growth` names its moves by hand, and has never been run.
+- **Reports of later periods can need a former home** ([T64](bug-t64-reports-need-the-former-home.md)).
 - **Rows are not compressed.** Variable-length integers and no row numbers would make a part about a third of its size, in the stream, both logs and both backups. That is an estimate.
 - **The destination allocates a cooperative's rows in one step,** on the replica's thread. At ten million that may cost it a view.
-- **After a move, a reader does not know how far its homes' dates have gone.** So a search by date that ends among pruned entries fails as too old, where it could have found that nothing is missing. The leaf would need each stay's era.
+- **After a move, a reader does not know how far its homes' dates have gone.** So a search by date that ends among pruned entries fails as too old, where it could have found that nothing is missing ([H92](bug-h92-today-is-too-old-after-a-move.md)).
+  Each departure in the leaf could carry its shard's furthest date and booked date, and `most_of_falls` could join those with the present shard's jumps.
 - **Entries from a former home are verified under the client's lock,** and each read of them asks the present home first. The client keeps its links to a former home open.
 - **A source with more than two liars can send an index that does not fit its rows.** The digests agree, and a later transfer could then stop the destination's replicas. Such a shard already decides all of that cooperative's balances.
 - **A slot is never reused,** so every copy leaves its shard an empty leaf to hash in each block.
