@@ -82,3 +82,45 @@ Every shard drops its votes on the cooperative when it enters the new epoch. The
 and a credit on the old vote is then lost. It takes a second withdrawal in flight to show, since the new vote otherwise overtakes the old one.
 
 Home now leaves a mark for a co-payer on its own shard. A move can part the two, and a captured new home could have drawn on the signature again. It costs a co-paid transfer one hash, and a plain one a test for an empty list.
+
+## Patience
+
+The first try waited 1 s, whatever the shards' pace. With blocks 420 ms apart, three hops do not fit in that, and each failure costs a pause and a rest.
+A try now waits for eight of the source's latest block intervals if that is longer, and never over 3 s. The ledger takes the interval from the header, and not from the manifest's timing.
+
+## In the simulator
+
+`tallyport-lab sim --amendments --moves` moves up to three cooperatives back and forth among liars, and aims the moves at power cuts. The checker follows placement by the height at which each stay ended.
+With `--ground roomy`, a request that a move gets refused or aborted is a failure.
+
+1,238 seeds ran to their end, on three builds, and 8 failed. None lost money or gave a wrong answer. The last 650 were on one build, with gateways, returns, reservations, once-keys,
+an added shard, the switch of format, slow disks and colluders. They made 1,248 moves, 611 of them back to a former home, and gave 375 up.
+
+| Seeds of those 650 in which it met | The copy | The pause | The handover or the arrival |
+|---|--:|--:|--:|
+| A power cut | 508 | 320 | 167 and 78 |
+| A change of seat | 377 | 55 | 230 |
+| A fence | 331 | 159 | 166 |
+
+| Found | Cause | Now |
+|---|---|---|
+| A copy never ended | One block's parts filled a narrow stream, so the copy began again | Mended |
+| A stream never emptied | Ids of a wrong date go round their queue in every block, and the copy sent them each time | Mended |
+| A gateway panicked, which ended two sweeps | A liar's height overflowed when the cooperative's stays were added to it | Mended |
+| A call waited until its deadline | The client had the destination's proof as a participant, and not yet home's. After the move it took that proof for home's, and wanted no other | Mended. The first guess, that the former home's relay could no longer fetch proofs, was wrong, and its fix changed nothing |
+| Two holds that no transfer explained | The trace had two pledges outstanding. The checker did not know that a co-payer can pledge before a move makes its debit local | The checker allows that for a co-payer only. That seed was not run again on its own build |
+| A stream called stuck | The 10 s counted from the last request, while a move was still under way | They count from a move's last step too |
+| A stream called stuck | Three copies of 50,000 accounts were still being sent, and ended 4 s later | Open, in the simulator |
+| Refusals 5.1 s after an outage, with sites 200 ms apart | Not traced. It was before the client's new windows and the longer patience | Open |
+| A booked date in 2106, twice | A wrong date in a shard's first block, or in its last of format 2. No cooperative had moved | Open, in the simulator, which has neither a planned date nor the command's check |
+
+Nineteen [planted bugs](../docs/planted-bugs.md) cover the twins and the faults of the ledger's side, and a test of the ledger catches each. They have not been run against the simulator.
+
+## What remains
+
+- The simulator should count a copy's progress as work when it waits for the streams to empty.
+- Only 24 seeds have had sites 200 ms apart, and none has since the longer patience.
+- No seed resumes a shard. Only the model does, and the simulator has no payroll command either.
+- A destination whose own date has leapt far ahead accepts a source that is booked as far ahead, and takes that date on. It needs a source whose booked date is already wrong.
+  [A patch](unfinished/a-destinations-leapt-date.patch) closes that.
+- What the checks for a pause cost a plain transfer has not been measured.
