@@ -216,8 +216,6 @@ pub enum ToClient {
     FormerEntries(Serial, Vec<ExtractProof>),
     /// The answer to a [question about a move](ToReplica::Moving).
     Moving(Serial, MoveReport),
-    /// How many legs the client may have in flight. It is only the replica's word.
-    Grant(u32),
 }
 
 impl ToClient {

@@ -23,7 +23,7 @@
 
 use std::{collections::BTreeMap, iter, time::Duration};
 
-use tallyport_protocol::{Few, Header, MAX_LEGS, REPLICAS, ShardId};
+use tallyport_protocol::{Few, Header, MAX_LEGS, ShardId};
 
 use crate::clock::Moment;
 
@@ -66,7 +66,7 @@ pub struct Flight {
 }
 
 #[derive(Default)]
-pub struct Windows(BTreeMap<Way, Window>, [Option<u32>; REPLICAS]);
+pub struct Windows(BTreeMap<Way, Window>);
 
 #[derive(Default)]
 struct Window {
@@ -106,21 +106,6 @@ impl Path {
 }
 
 impl Windows {
-    /// Takes a replica's grant. Home's window is the median of five or more, which two liars cannot move beyond the true ones.
-    /// Until then, and with replicas of an earlier release, it goes by the delay.
-    pub fn granted(&mut self, replica: u8, legs: u32) {
-        self.1[usize::from(replica)] = Some(legs.max(1));
-        if let Some(grant) = self.grant() {
-            self.0.entry(None).or_default().size = grant;
-        }
-    }
-
-    fn grant(&self) -> Option<u32> {
-        let mut grants = Vec::from_iter(self.1.into_iter().flatten());
-        grants.sort_unstable();
-        (grants.len() >= tallyport_protocol::QUORUM).then(|| grants[grants.len() / 2])
-    }
-
     pub fn size(&self, way: Way) -> u32 {
         self.0.get(&way).map_or(FIRST_SIZE, |window| window.size)
     }
@@ -173,7 +158,6 @@ impl Windows {
         // A header counts decisions, and not their legs.
         let load = block.decided.saturating_sub(flight.home.1).saturating_mul(flight.weight.into());
         let least = if load < SLIGHT_LOAD { SLIGHT_SIZE } else { 1 };
-        let is_granted = self.grant().is_some();
         for (way, before) in ways(abroad).zip(flight.decided.iter()) {
             let window = self.0.entry(way).or_default();
             if !has_expired {
@@ -183,7 +167,7 @@ impl Windows {
             let target = if way.is_some() { 2 * TARGET } else { TARGET };
             let horizon = target.max(2 * window.path.measure(now, path));
             // A straggler knows less than the requests that have overtaken it.
-            if window.measured_from <= flight.at && !(is_granted && way.is_none()) {
+            if window.measured_from <= flight.at {
                 let gain = horizon.div_duration_f64(delay).max(BLOCKS / blocks);
                 let probe = (PROBE * gain * gain).min(FIRST_SIZE.into());
                 window.size = least.max(((window.decided - before) as f64 * gain + probe) as u32);

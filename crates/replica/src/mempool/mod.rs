@@ -14,7 +14,6 @@
 //! | `seating` | When a change of seat may follow the last |
 //! | `leftovers` | Handing on what a slow view has passed by |
 
-mod grants;
 mod inbox;
 mod leftovers;
 mod previews;
@@ -48,7 +47,6 @@ const LEAST_FRAME_PARTS: u32 = 8;
 pub(crate) struct Mempool {
     queues: Queues,
     inbox: Inbox,
-    pub grants: grants::Grants,
     pub steps: steps::Steps,
     previews: previews::Incoming,
     outgoing_previews: previews::Outgoing,
@@ -77,7 +75,6 @@ impl Mempool {
         Self {
             queues: Queues::new(host.limits.queue_weight),
             inbox: Inbox::default(),
-            grants: Default::default(),
             steps: steps::Steps::new(host.network.clone()),
             previews: Default::default(),
             outgoing_previews: Default::default(),

@@ -41,10 +41,6 @@ impl Node {
             }
             ToReplica::Frames(frames) | ToReplica::Withdrawals(frames) => {
                 let old = self.submit(client, frames);
-                let budget = self.pacemaker.budget();
-                if let Some(grant) = self.mempool.grants.grant(client, budget, now) {
-                    self.post.to_client(client, &ToClient::Grant(grant));
-                }
                 self.with_service(|it, cx| it.look_up(cx, client, old, Bodies::Known));
             }
             ToReplica::SpareFrames(frames) => _ = self.submit(client, frames),

@@ -126,12 +126,6 @@ impl Pacemaker {
         room.clamp(LEAST_ROOM, self.network.rules().block_weight)
     }
 
-    /// The weight that blocks have room for in 0.6 s, or in three blocks if that is longer.
-    pub fn budget(&self) -> u32 {
-        let beat = self.pace.interval().max(self.pace.latency());
-        (self.room() as f32 * Duration::from_millis(600).div_duration_f32(beat).max(3.0)) as u32
-    }
-
     /// Whether a block is so large that waiting would not make its child any cheaper. Senders at a
     /// distance aim at the timetable, so there only a want of room is worth leaving it.
     pub fn is_full(&self, weight: u32) -> bool {
