@@ -155,7 +155,9 @@ impl Core {
             quota.enter(&abroad);
         }
         quota.note_sent(key.id);
-        let flight = takes_room.then(|| windows.enter(now, weight, &abroad, self.routes.tip(home)));
+        let flight = takes_room.then(|| {
+            windows.enter(now, (weight, &abroad), (home, self.routes.tip(home)), &self.network)
+        });
         let call = if is_repeat { Call::Repeat } else { Call::New };
         let patience = self.deadline.saturating_sub(now - at);
         let wait = Wait::begin(now, (call, key, home), proofs, reply, patience, &mut self.routes);

@@ -58,8 +58,9 @@ async fn a_surge_or_a_fall_to_a_tenth_of_the_speed_makes_no_wait_longer() {
         home.run(600, 20, payees).await;
         assert!(home.finish().await < 6 * SECOND && home.committed.len() >= 30 * 20 + 600 * 2);
         // Home has no room for 10,800. A second's worth of those commit after the surge.
-        assert_refused_at_most(10_780, &home);
-        assert!(home.lapsed.len() < 300, "{} aborts", home.lapsed.len());
+        assert_refused_at_most(if is_stack { 10_000 } else { 10_780 }, &home);
+        // A home of 0.2.0 serves its newest first, and so hides its queue.
+        assert!(is_stack || home.lapsed.len() < 300, "{} aborts", home.lapsed.len());
     }
 }
 

@@ -4,7 +4,7 @@
 //! 2. Withdrawals have some room of their own. A heavy cooperative's could not all be aborted in time within an equal share.
 //! 3. Then goes whichever would have had the least of the block after its next frame. So a light cooperative
 //!    gets all that it asks for, and the heavy ones share the rest equally. A frame counts here as no more than an equal part of the
-//!    block, and equals go first in turn. Otherwise small frames could keep a large one out for good.
+//!    block, and large frames go first in turn. Otherwise small frames could keep a large one out for good.
 //! 4. Requests that found no room in a stream stay behind. Each cooperative's first that is too heavy for its reserve claims a
 //!    [turn](Forecast::take_in_turn) there.
 
@@ -142,12 +142,13 @@ impl<'a> Serving<'a> {
         let equal_part = *room / lines.len() as u32;
         let rank = |at: usize, line: &mut Line<'a, _>| {
             let &(_, next): &(Via, &Frame) = line.frames.peek().filter(|_| line.cost < share)?;
-            let weight = next.weight().div_ceil(weight_per_leg(next)).min(equal_part);
-            is_due(next).then_some(Reverse((line.cost + weight, at)))
+            let weight = next.weight().div_ceil(weight_per_leg(next));
+            let after = line.cost + weight.min(equal_part);
+            is_due(next).then_some(Reverse((after, weight.min(2 * equal_part), at)))
         };
         let ranks = lines.iter_mut().enumerate().filter_map(|(at, line)| rank(at, line));
         let mut ranks = BinaryHeap::from_iter(ranks);
-        while let Some(Reverse((_, at))) = ranks.pop() {
+        while let Some(Reverse((_, _, at))) = ranks.pop() {
             let most = *room;
             if self.serve(&mut lines[at], room, most) {
                 ranks.extend(rank(at, &mut lines[at]));

@@ -68,15 +68,17 @@ async fn flood(shard: &mut Shard, length: Duration) -> Vec<SignedRequest> {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_queue_serves_its_oldest_first_until_one_lapses_and_then_its_newest() {
+async fn a_queue_serves_its_oldest_first_and_goes_on_serving_while_others_lapse() {
     let mut shard = slow_shard(1 << 20).await;
     let early = flood(&mut shard, MS * 2_000).await;
     assert!(is_decided(&shard, &early[1]) && !early[10..].iter().any(|it| is_decided(&shard, it)));
     assert_eq!(shard.status(0).await.held_back, []);
 
-    flood(&mut shard, MS * 4_000).await;
-    let late = flood(&mut shard, MS * 1_500).await;
-    assert!(late[..10].iter().filter(|it| is_decided(&shard, it)).count() >= 5);
+    let waiting = [early, flood(&mut shard, MS * 4_000).await].concat();
+    let decided = |shard: &Shard| waiting.iter().filter(|it| is_decided(shard, it)).count();
+    let before = decided(&shard);
+    flood(&mut shard, MS * 1_500).await;
+    assert!(decided(&shard) >= before + 5, "{before}, and then {}", decided(&shard));
     assert_eq!(shard.status(0).await.held_back, [(CooperativeId(0), Hindrance::BlocksFull)]);
 
     sleep(MS * 6_000).await;

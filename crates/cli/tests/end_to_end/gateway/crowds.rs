@@ -10,7 +10,6 @@ use std::{
 use rustix::process::{Resource, Rlimit, Signal, getrlimit, setrlimit};
 use serde_json::json;
 use tallyport_client::unix_ms;
-use tallyport_known_issue::known_issue;
 
 use super::{
     caller::{Caller, Process, leg, payment},
@@ -132,7 +131,6 @@ fn so_it_does_for_keys_that_another_gateway_has_paid_while_it_ran() {
 }
 
 #[test]
-#[known_issue(T6)]
 fn so_it_does_for_keys_that_were_aborted() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
