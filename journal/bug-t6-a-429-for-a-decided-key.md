@@ -1,6 +1,6 @@
 # T6: a repeat of a decided key got a 429
 
-**Status.** Open. It is fixed in part. A 429 is no outcome, so nothing here ever paid twice.
+**Status.** Fixed for a gateway's own aborts and for keys from before its start. [The rest](bounding-the-debt.md#repeats) is a stated limit, since a refusal must cost the replicas nothing. A 429 is no outcome, so nothing here ever paid twice.
 
 **How it showed.** A key that was dated 9 s ahead had paid. A second gateway that had no room refused it three times, 3 s after its commit.
 

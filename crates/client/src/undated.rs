@@ -111,7 +111,8 @@ impl UndatedKey {
         (rest.last() == Some(&BRAND_MARK)).then_some(brand)
     }
 
-    fn brand(&self, mut id: RequestId) -> RequestId {
+    /// An id of the same time that has this key's [brand](Self::brand_of).
+    pub fn brand(&self, mut id: RequestId) -> RequestId {
         let (rest, brand) = id.0.split_at_mut(size_of::<RequestId>() - BRAND_BYTES);
         brand.copy_from_slice(&self.once_key().name.0[..BRAND_BYTES]);
         rest[rest.len() - 1] = BRAND_MARK;

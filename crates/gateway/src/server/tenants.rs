@@ -15,7 +15,8 @@ use axum::{
 use futures::FutureExt;
 use hyper::service::Service;
 use hyper_util::service::TowerToHyperService;
-use tallyport_client::IdempotencyKey;
+use tallyport_client::Key;
+use tallyport_protocol::RequestId;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::{
@@ -111,8 +112,11 @@ impl Tenant {
 
     /// A repeat's right not to be refused for want of CPU.
     pub(super) fn spare(&self, headers: &HeaderMap) -> Option<OwnedSemaphorePermit> {
-        let key: IdempotencyKey = headers.get("idempotency-key")?.to_str().ok()?.parse().ok()?;
-        self.gateway.as_ref()?.dispatcher.spare_repeat(key.id())
+        let id = match headers.get("idempotency-key")?.to_str().ok()?.parse().ok()? {
+            Key::Dated(key) => key.id(),
+            Key::Undated(key) => key.brand(RequestId([u8::MAX; 16])),
+        };
+        self.gateway.as_ref()?.dispatcher.spare_repeat(id)
     }
 
     pub(super) fn refuse_for_cpu(&self) -> Problem {

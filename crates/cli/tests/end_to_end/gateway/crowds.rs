@@ -117,12 +117,21 @@ fn a_gateway_that_is_short_of_cpu_gives_repeats_of_decided_keys_their_outcomes()
 
 #[test]
 fn so_it_does_for_keys_that_another_gateway_has_paid_while_it_ran() {
+    assert_starved_repeats_of_anothers_keys_are_paid(|number| format!("{}/{number}", unix_ms()));
+}
+
+#[test]
+fn so_it_does_if_those_keys_have_no_date() {
+    assert_starved_repeats_of_anothers_keys_are_paid(|number| format!("invoice-{number}"));
+}
+
+fn assert_starved_repeats_of_anothers_keys_are_paid(key: fn(usize) -> String) {
     let scratch = Scratch::new();
     let _dev = scratch.dev(&format!("{ONE_SHARD} --gateways 1"));
     let (gateway, caller) = new_gateway(&scratch, "other");
     caller.get("/v1/entries/progress").is(200);
     let first = Caller::spending(&scratch, 1);
-    let (keys, _) = pay_together(&first);
+    let keys = Vec::from_iter((0..CALLERS).map(key));
     eventually("all have paid", || send_together(&first, &keys)() == [200; CALLERS]);
     eventually("it has followed them", || {
         caller.get("/v1/entries/progress").is(200)["copied"] == CALLERS
