@@ -4,8 +4,8 @@
 //! The oldest goes first, and one that has waited for [`LONGEST_WAIT`] is refused. So a burst, or what an outage has left, is
 //! sent whole if home can take it in that time. Time in which home has [stalled](super::progress::Progress::is_stalled) does not count.
 //!
-//! The backlog is *overloaded* once a queue has grown for 1.5 s while it moved, and holds over 2 s of work. Waiting then
-//! helps nobody. So a request waits only for [`BRIEF_WAIT`], and new ones are refused at once while a whole window is waiting.
+//! The backlog is *overloaded* once a queue has grown for a second while it moved, and holds over 2 s of work. Waiting then
+//! helps nobody. So while most of a window is waiting, a request waits only for [`BRIEF_WAIT`]. Beyond a window, new ones are refused at once.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -23,14 +23,14 @@ use crate::clock::{Moment, on_tick};
 
 /// With its time in flight, that is about a request's [patience](super::attempt::PATIENCE).
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
-const BRIEF_WAIT: Duration = Duration::from_secs(1);
+const BRIEF_WAIT: Duration = Duration::from_millis(500);
 
 /// Overload is over when nothing has been refused for this long.
 const RESPITE: Duration = Duration::from_secs(2);
 
 /// Overload begins after so many periods of growth, if the queue holds so many periods' work.
 const PERIOD: Duration = Duration::from_millis(500);
-const RISES: u32 = 3;
+const RISES: u32 = 2;
 const PERIODS_OF_WORK: u32 = 4;
 
 /// How often the oldest requests are looked at, while no decision comes.
@@ -159,10 +159,12 @@ impl Backlog {
         abandoned: Option<Moment>,
         windows: &Windows,
     ) -> Option<(Taken, Exit)> {
-        let patience = if now < self.overloaded_until { BRIEF_WAIT } else { LONGEST_WAIT };
         loop {
             // Those that wait for another shard are the older.
             let next = self.queues.iter_mut().rev().find_map(|(&way, queue)| {
+                let is_long =
+                    now < self.overloaded_until && queue.weight > windows.size(way) / 3 * 2;
+                let patience = if is_long { BRIEF_WAIT } else { LONGEST_WAIT };
                 let has_room = |weight| windows.has_room(now, way, weight);
                 Some((way, queue.pop([self.clock.checked_sub(patience), abandoned], has_room)?))
             });
