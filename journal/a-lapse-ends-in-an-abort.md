@@ -6,7 +6,7 @@
 A withdrawal counts as a third to an eighth of its request in a block. Once a home has shown overload, a client refuses what is beyond 1.5 s of that home's recent speed.
 [The protocol](../docs/protocol.md#the-client) has the rules.
 
-**Status.** In force. It replaces the client's side of [signed lapses](a-quorum-signs-a-lapse.md), and fixes [T42](bug-t42-a-lapse-was-no-outcome.md). [T54](bug-t54-a-burst-of-aborts.md) is what it leaves.
+**Status.** In force, but for what [a measured window](bounding-the-debt.md#mechanisms) has replaced. It replaces the client's side of [signed lapses](a-quorum-signs-a-lapse.md), and fixes [T42](bug-t42-a-lapse-was-no-outcome.md). [T54](bug-t54-a-burst-of-aborts.md) is what it leaves.
 
 **Key numbers.** At three times a simulated shard's speed for 14 s, every transfer that was sent is decided within 6.7 s, and commits are 90% of what they were with bare lapses.
 

@@ -5,7 +5,7 @@
 **Decision.** A replica keeps one bounded queue of frames for each cooperative, and a leader serves the queues in turn. What finds no room, or no block by its deadline, is dropped without a word, and [lapses](a-quorum-signs-a-lapse.md).
 [The protocol](../docs/protocol.md#ten-seconds-under-overload) has the rules. They replace [allowances](allowances.md), advice and turns, which are in `02298fda`.
 
-**Status.** In force. The figures are simulated unless they say otherwise. Nothing here was measured on a release build at full size.
+**Status.** In force, but for what [a measured window](bounding-the-debt.md#mechanisms) has replaced. The figures are simulated unless they say otherwise. Nothing here was measured on a release build at full size.
 
 ## The problem
 

@@ -12,4 +12,4 @@ Why one block's room goes unused was not traced.
 
 **No fix was tried.** A refused transfer was never sent, and can be sent again.
 
-**The tests.** `nothing_is_refused_while_home_has_a_quorum` and `refusals_in_a_lasting_surge_leave_no_block_empty` are marked.
+**The tests.** `nothing_is_refused_while_home_has_a_quorum` is marked. No block stays empty since [windows are measured](bounding-the-debt.md), which `a_lasting_surge_leaves_no_block_empty_…` shows.

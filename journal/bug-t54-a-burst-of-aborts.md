@@ -1,6 +1,6 @@
 # T54: a very large burst takes over 10 s to abort
 
-**Status.** Fixed by the client's window and backlog. The rest of this entry is from before that.
+**Status.** Fixed by [the client's window and backlog](bounding-the-debt.md). The rest of this entry is from before that.
 
 **This is open.** Three tests of `overload.rs` are marked, and unchanged otherwise. They passed only while the checker took a lapse for an outcome.
 

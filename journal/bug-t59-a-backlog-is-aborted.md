@@ -1,6 +1,6 @@
 # T59: more of an outage's backlog fails
 
-**Status.** Fixed by the client's window and backlog. The rest of this entry is from before that.
+**Status.** Fixed by [the client's window and backlog](bounding-the-debt.md). Only its scripted test shows that: the script for real processes was not run again, and the second cause is not traced. The rest of this entry is from before that.
 
 **This is open,** and came with the fix of [T42](bug-t42-a-lapse-was-no-outcome.md) or beside it.
 

@@ -1,6 +1,6 @@
 # T61: fewer of a burst commit if it has waited for its shard
 
-**Status.** Fixed by the client's window and backlog. The rest of this entry is from before that.
+**Status.** Fixed by [the client's window and backlog](bounding-the-debt.md). The rest of this entry is from before that.
 
 **Found by** an independent [review of changed tests](reviewing-eased-tests.md#a-fourth-review), by a language model. **It is open.**
 
