@@ -6,7 +6,7 @@
 [*bench*](../crates/replica/src/pacemaker/reputation.rs). Blocks that are nearly empty or late now count against their leader,
 as wasted views already did. A benched leader that wastes its turns gets them ever more rarely.
 
-**Status.** In force. It has not been timed at full size.
+**Status.** Superseded by [the bench by cover](a-bench-by-cover.md).
 Plain mode, which set the bench aside, [is gone](a-view-ends-by-agreement.md).
 
 **Key numbers.** In the simulator, with two colluding liars in each shard and a round trip of 20 ms, p99 fell from a median of

@@ -7,7 +7,7 @@ round trips and 20 ms. One shard's messages then arrive just before the next sha
 messages are sent from the site of the proposer that needs them. Leaders still change with every block. On one machine each
 shard keeps its own slot, and votes go through the leader.
 
-**Status.** In force. The counts of replicas' signatures below are [about six too high](the-fixed-cost.md#wrong-guesses).
+**Status.** In force, but for [the length of the interval](early-proposals.md). The counts of replicas' signatures below are [about six too high](the-fixed-cost.md#wrong-guesses).
 
 **Key numbers.** In the simulator, with 60 ms blocks and sites 20 ms apart, p99 falls from 239 to 172 ms. On separate machines,
 through 400 gateways at 50,000 transfers a second, it was 240 ms, against 493 ms without this change and standing votes.
