@@ -5,12 +5,25 @@
 **Decision.** Each certified decision sets a [window](../crates/client/src/core/window.rs) to what home decides in 0.6 s. The excess waits in a [backlog](../crates/client/src/core/backlog.rs), and is then refused unsent.
 Replicas serve their queues oldest first. Grants from the shard lost, and are in `2059f591`.
 
-**Status.** In force. It ends nearly all aborts at a steady speed. **It misses the aims for a fall in CPU, and has not been measured on real processes on a quiet machine.**
+**Status.** In force. It ends nearly all aborts at a steady speed. **It misses the aims of 5 s for every answer, and of 40% of the capacity when half of the CPU goes.**
 
 ## The problem
 
 A gateway's window began at 65,536, and narrowed only after a second and five blocks. All that it had admitted was then owed an abort through consensus.
 At `76339acc`, four real shards on one core committed 28 to 70% of their capacity at four and eight times that, with 71,000 to 164,000 aborts and waits of up to 21 s. A fixed `--max-pending 1250` left almost no aborts.
+
+## Real processes
+
+These are three runs of `bb9259e6`, built without link-time optimization, on a quiet machine. Four shards shared one core, and eight gateways two others, under an open-loop caller of batches for 20 s.
+Offered 11,000 a second for 6 s, they refused none and committed 10,046 to 10,671, which is taken as their capacity. The old version was not run beside them.
+
+| Offered a second | Commits a second | Aborts | Longest wait, s | p99 is back after, s |
+|---|---|---|---|---|
+| 48,000 | 9,308; 10,419; 11,008 | None | 6.0; 5.7; 5.8 | 2; 1; 2 |
+| 96,000 | 10,262; 10,708; 11,454 | None | 6.5; 5.8; 5.4 | 2; 1; 3 |
+| 48,000, after half of the CPU has gone | About 2,800; 3,100; 4,000 | 172; 814; 0 | 9.6; 9.2; 7.1 | 1; 1; 1 |
+
+With room, nothing failed in three runs each of `national` at 6,000 a second, and of `sale`, `lopsided` and `colluders-and-restarts` at 2,000. Those had only two shards and 20 gateways, under `--has-room`.
 
 ## Both designs
 
@@ -74,7 +87,7 @@ A review counted 29, and the aim was half as many. **That is missed:** seven wen
 
 ## What is left
 
-- **Real processes** ran only on a machine whose load was 60 to 150, and with early versions. Two surges to 40,000 a second had no aborts, but waits of 7.8 and 8.0 s. Three with half of the CPU taken had 12.3, 15.1 and 24.6 s. Their load generator was itself up to 13 s late.
+- **An admitted transfer's p99 is 3.6 to 3.8 s** on real processes under overload, which is far more than the window and the brief wait. Where that time goes is not traced.
 - **Many clients on a slow shard still run up a debt** before the first slow decision comes back. With 100 clients and a tenth of a core for each replica, eight times the capacity had 9,349 aborts for 75,950, in 8.2 s. A fall to that speed had 25,764 for 71,116, in 8.0 s.
   Those are `--shards 4 --cooperatives 100 --cores 2.8 --round-trip-ms 0 --surge 56000`, with `--speed 100000` and with `--speed 400000 --slump`, at `2cfa25b5`. Most cases of T1 and T41 have a third of that CPU or less, and still failed then.
 - **A window grows only twofold in each round trip of a slow path.** After an overload, a sender whose every transfer takes 4 s is allowed 40 s to regain ten times its rate. The old window opened blindly in 10 s, and its test allowed 15.
