@@ -48,6 +48,22 @@ Each row is a failure of an earlier version of this design. The figures are sing
 - **A slow machine.** With `--mishaps steal --mishap-ms 12000`, which takes two fifths of one machine's time, p99 is 143 to 145 ms on three seeds, against 127. Four replicas were benched in those runs, after 1.5 to 4 s.
 - **`stale_view`** now goes by the absent of the block that is being made. It went by the final chain, which early proposals leave further behind.
 
+## Heavy blocks
+
+Under a flood, with no liar, every block had about 1,000 requests and took 94 to 135 ms. The slower ones were charged as late, replicas benched different correct leaders, and the neighbours' p99 rose from 250 to 604 ms.
+`overload::a_flood_that_fills_every_block_*` caught that. We tried five excuses for lateness.
+
+| A late block is excused | That test | One merchant's surge, seed 1, which allows 4.72 s |
+|---|---|---|
+| If it is full | Fails | 5.6 s |
+| If its parent is full | Fails | Passes |
+| If it is half full | Passes | 5.6 s |
+| If it is half full, by up to an interval | Passes | 5.6 s |
+| **If it is half full, by up to a third of an interval** | Passes | Passes |
+
+The last gives liars least. **That it passes the merchant's test is chance.** In the three failing runs, 256 transfers were cancelled, and in the one that we read they were of the cold first second.
+So [the window](bounding-the-debt.md) has a weakness there which a small change of timing shows, and it is untraced.
+
 ## On real processes
 
 One comparison with 76339acc, of c50bf887 in turn, showed nothing about the bench. It was `scripts/measure NAME --seconds 12 --clients 40 --faults NAME` on 32 cores, three times each. Both versions were overloaded,

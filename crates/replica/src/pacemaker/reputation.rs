@@ -9,7 +9,7 @@
 //! | A block that came in time and failed, or that put the date ahead. The date then stands still, and senders cannot aim | 1 |
 //! | No block in time | 2 |
 //! | Under an eighth of the usual requests, if a busy block follows | 3 |
-//! | A block that became final two thirds of an interval later than usual, or between sites is dated before its slot | 3 |
+//! | A block that became final two thirds of an interval later than usual (a whole one, if it is half full), or between sites is dated before its slot | 3 |
 //! | No block, and a leader that has just gone | 5 |
 //!
 //! *Usual* is the median of the leaders' latest blocks, which f liars cannot move beyond the correct ones. Blocks are not compared in a shard
@@ -149,14 +149,19 @@ impl Reputation {
             None => self.empty.clear(),
         }
         let mut took_ms = date_ms.saturating_sub(parent.time_ms);
-        let is_slow = usual.is_some_and(|it| took_ms > self.longest_ms(it.took_ms, header));
+        let over_ms =
+            usual.map_or(0, |it| took_ms.saturating_sub(self.longest_ms(it.took_ms, header)));
+        let is_slow = over_ms > 0;
+        // The time of a block that is half full varies with its execution, whoever leads.
+        let is_excused = is_full(latest.work.saturating_mul(2))
+            && over_ms <= u64::from(self.timing.block_interval_ms / 3);
         // A parent that was late, or was dated early, makes no child late that follows it in good time.
         let has_followed =
             date_ms <= parent.final_ms + u64::from(self.timing.block_interval_ms) * 4 / 3;
         // Between sites, any work makes the next block due.
         if (self.timing.in_step && parent.work == 0) || (is_slow && has_followed) {
             took_ms = last.took_ms;
-        } else if is_slow && (self.timing.in_step || busy.is_some()) {
+        } else if is_slow && !is_excused && (self.timing.in_step || busy.is_some()) {
             charges.push(charge(LATE));
         }
         self.turns[usize::from(leader)] = Turn { requests, took_ms };
