@@ -64,6 +64,9 @@
 | [A period ends by a booked date, which is in each header and never falls](the-booked-date.md) | In force |
 | [Format 3 extends format 2 in one state machine, and a genesis states its format](format-3-is-a-superset.md) | In force |
 | [An idempotency key with no date is a once-key](undated-keys.md) | In force |
+| [Adding a shard to a running network](adding-a-shard.md) | In use |
+| [The pause before a cooperative moves](pausing-for-a-move.md) | In use |
+| [Copying a cooperative, and finding its history afterwards](moving-a-cooperative.md) | In use |
 
 ## The ledger
 
@@ -83,9 +86,10 @@
 | [Our own pacemaker decides when a view ends, and slows blocks when CPU is short](waiting-for-leaders.md) | In force, but for [its timeouts](a-view-ends-by-agreement.md) |
 | [The leader changes with every block, since stable leaders lengthen the tail](leaders-in-terms.md) | In force |
 | [The block interval jumps when CPU runs short, and leaders agree on it by a median](a-machine-that-runs-short.md) | In force |
-| [Between sites, all shards propose at the same moments, and every vote goes to everyone](blocks-in-step.md) | In force |
-| [Leaders whose blocks are nearly empty or late lose most of their turns](a-bench-for-poor-leaders.md) | In force |
+| [Between sites, all shards propose at the same moments, and every vote goes to everyone](blocks-in-step.md) | In force, but for [the length of the interval](early-proposals.md) |
 | [A view ends by agreement, and its wait follows recent views](a-view-ends-by-agreement.md) | In force |
+| [The two leaders that explain the most bad turns sit out a minute](a-bench-by-cover.md) | In force |
+| [Between sites a leader keeps its slot, and slots are a third shorter](early-proposals.md) | In force |
 
 ## What a block costs
 
@@ -103,6 +107,9 @@
 | [A snapshot is read from the live table, and mended from what was overwritten](snapshots-beside-the-loop.md) | In force |
 | [Under amendments and liars, the tail came from wasted CPU](faults-cost-cpu.md) | In force |
 | [A stream's window borrows from its neighbours, and a distant shard stays on its timetable](a-giant-at-a-distance.md) | In force |
+| [What a transfer costs the replicas, by work item](what-a-transfer-costs.md) | Record |
+| [A replica's thread reads and writes its own sockets](one-loop.md) | In force |
+| [The giant's slowest loop is its relay's, and it waits for a core more than it is full](the-giants-loop.md) | In force |
 
 ## The log, and recovery
 
@@ -131,12 +138,13 @@
 | [A replica copies from its peers all history that three of them have not archived](refilling-history.md) | In force |
 | [Stored data names its format, and a test holds each version to its bytes](naming-the-formats.md) | In force |
 | [A version is installed first, and its format switched on later](switching-a-format-on.md) | In force |
+| [Readers never hurt payers](readers-never-hurt-payers.md) | In use since 894dbbab |
 
 ## Connections
 
 | Entry | Status |
 |---|---|
-| [All connections use our own links, and not the consensus library's p2p layer](links.md) | In force |
+| [All connections use our own links, and not the consensus library's p2p layer](links.md) | In force, but for [how frames reach the loop](one-loop.md) |
 | [Every decoding has a memory budget](a-room-for-every-decoding.md) | In force |
 | [The links keep their own record layer, since TLS costs more](tls-for-links.md) | In force |
 | [One resolver, on the system's C library](one-resolver.md) | In force |
@@ -151,7 +159,8 @@
 | [One fair-queueing scheduler shares a replica's time among all senders](one-scheduler.md) | In force |
 | [A gateway refuses new calls once its own queue is too slow](a-gateway-sheds-load.md) | In force |
 | [A queue of requests must not slow the shard that drains it](a-queue-must-not-slow-the-shard.md) | In force, but for [its waits](a-view-ends-by-agreement.md) and [its allowances](a-queue-for-each-cooperative.md), which are gone |
-| [Each cooperative has one queue, and a shard drops what it cannot start](a-queue-for-each-cooperative.md) | In force |
+| [Each cooperative has one queue, and a shard drops what it cannot start](a-queue-for-each-cooperative.md) | In force, but for what [a measured window](bounding-the-debt.md#mechanisms) has replaced |
+| [A client keeps under a second of its shard's work in flight](bounding-the-debt.md) | In force |
 
 ## Gateways and clients
 
@@ -168,10 +177,10 @@
 | [A gateway runs on one thread, and sleeps between its packets](a-gateways-cpu.md) | In force |
 | [The API's schemas are flat, so that generated clients can read them](flat-schemas.md) | In force |
 | [A gateway takes batches, and HTTP/2 calls that each go where their token says](batches-and-http2.md) | In force, but for [where calls run](a-lane-for-each-thread.md) |
-| [Cooperatives that share a gateway share only its door](a-gateway-of-several.md) | In force |
+| [Cooperatives that share a gateway share only its door](a-gateway-of-several.md) | The door and the tokens are in force |
 | [A busy gateway keeps each request on its caller's thread](a-lane-for-each-thread.md) | In force |
 | [The gateway keeps its requests in fjall, since redb and SQLite need help too](keeping-fjall.md) | In force |
-| [A quiet gateway can work in about two passes a block](two-passes-a-block.md) | In force |
+| [A quiet gateway can work in about two passes a block](two-passes-a-block.md) | The settings are now [the default from 20 shards on](a-lone-gateway-by-default.md) |
 | [A webhook is a cursor on the network's history, and only the operator aims it](webhooks.md) | In force |
 | [A gateway's patience follows its shard's real block interval](patience-follows-the-beat.md) | In force |
 | [No answer before its header is kept](no-answer-before-its-header.md) | In force |
@@ -183,8 +192,12 @@
 | [A period ends with the first block beyond it, and replicas keep the proofs](a-period-ends-once.md) | In force for periods from before format 3 |
 | [Leads about clients, and their verdicts](leads-about-clients.md) | In force |
 | [What only a program of 0.2.0 still does](what-fixes-have-left.md) | In force |
-| [A lapse ends in an abort, and a window narrows so that aborts stay few](a-lapse-ends-in-an-abort.md) | In force |
+| [A lapse ends in an abort, and a window narrows so that aborts stay few](a-lapse-ends-in-an-abort.md) | In force, but for what [a measured window](bounding-the-debt.md#mechanisms) has replaced |
 | [On a slow disk, two votes share one sync](two-votes-in-one-sync.md) | In force |
+| [Clients that follow a move, and the command that makes one](following-a-move.md) | In use |
+| [A quiet gateway coalesces its wake-ups on one site too](a-lone-gateway-by-default.md) | In force |
+| [A provider's cooperatives of one shard share a thread, a client and a sync](a-providers-pool.md) | In force |
+| [Every call goes to its cooperative's shard, whoever makes it](one-mode-in-the-client.md) | In force since `b72460ad` |
 
 ## Commands and operations
 
@@ -264,6 +277,7 @@
 | [A payroll finds its earlier runs in the ledger](a-payroll-without-a-record.md) | Superseded by [payrolls on once-keys](payrolls-on-once-keys.md) |
 | [No timeout may back off beyond what the promise of 10 s allows](waits-that-liars-cannot-grow.md) | Superseded by [views that end by agreement](a-view-ends-by-agreement.md), whose waits have no fixed bound |
 | [A shard grants each cooperative an allowance, and clients send within it](allowances.md) | Superseded by [queues that may drop](a-queue-for-each-cooperative.md) |
+| [Leaders whose blocks are nearly empty or late lose most of their turns](a-bench-for-poor-leaders.md) | Superseded by [the bench by cover](a-bench-by-cover.md) |
 | [The older rules for overload stay, and overload control has grown](the-size-of-overload-control.md) | Superseded by [queues that may drop](a-queue-for-each-cooperative.md) |
 | [A payroll is known by what its payer calls it](a-payroll-is-known-by-its-name.md) | Superseded by [payrolls on once-keys](payrolls-on-once-keys.md) |
 
@@ -360,7 +374,10 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [H86: a date that three fast clocks had only supposed went round for ever](bug-h86-a-wrong-date-goes-round.md) | Fixed |
 | [H87: a filed ISO 20022 payment waits for its date](bug-h87-a-filed-id-waits-for-its-date.md) | Fixed |
 | [H88. A replica was not ready a minute after its disk had room again](bug-h88-not-ready-after-a-full-disk.md) | Fixed in the check, whose fault it was |
+| [H89. Lookups of old transfers stopped their cooperative's payments](bug-h89-old-lookups-stopped-payments.md) | Fixed |
 | [H90. A large batch blocked a webhook for good](bug-h90-a-batch-too-large-for-its-receiver.md) | Fixed |
+| [H92. After a move and a prune, a quiet cooperative's reports of today are too old](bug-h92-today-is-too-old-after-a-move.md) | Open, and no test of the suite shows it |
+| [H93. A relay panicked when a payee had moved](bug-h93-a-relay-panicked-after-a-move.md) | Fixed |
 | [L1: a replica vouched for history that it had only in memory](bug-l1-vouching-from-memory.md) | Fixed |
 | [L2: a refilled open segment was lost in a restart of all](bug-l2-refilled-open-segment.md) | Fixed |
 | [L3: a refilled file was not synced, so a power cut lost it](bug-l3-refilled-file.md) | Fixed |
@@ -445,7 +462,7 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [T3: a liar kept its view open for five to seven waits, or for as long as the last stall](bug-t3-long-turns.md) | Fixed by [the pacemaker that followed](a-view-ends-by-agreement.md), in which no wait follows a lag |
 | [T4: at a distance, liars that dropped slices aborted healthy transfers](bug-t4-dropped-slices.md) | Fixed |
 | [T5: a read at a second gateway got a 503 after 5 s, with no fault](bug-t5-displaced-pulses.md) | Fixed |
-| [T6: a repeat of a decided key got a 429](bug-t6-a-429-for-a-decided-key.md) | Open |
+| [T6: a repeat of a decided key got a 429](bug-t6-a-429-for-a-decided-key.md) | Fixed for a gateway's own aborts and for keys from before its start |
 | [T7: a transfer that had a 202 could end with no certified outcome](bug-t7-accepted-too-late.md) | Fixed |
 | [T8: with slow disks and liars, transfers across six shards took over 10 s](bug-t8-slow-disks.md) | Fixed, by [saving two votes in one sync](two-votes-in-one-sync.md) |
 | [T9: after a long stall, the shard's return took over 10 s](bug-t9-long-stalls.md) | Fixed |
@@ -489,15 +506,17 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [T49. After a prune, a newcomer waited minutes for peers that were down](bug-t49-a-slow-newcomer-after-a-prune.md) | Fixed |
 | [T50. Distant requests lapsed while a cooperative's key was replaced twice](bug-t50-lapses-beside-two-new-keys.md) | Fixed |
 | [T52: a payroll spent its tries on minutes that were over](bug-t52-tries-spent-on-the-past.md) | Fixed |
-| [T54: a very large burst takes over 10 s to abort](bug-t54-a-burst-of-aborts.md) | Open |
+| [T54: a very large burst takes over 10 s to abort](bug-t54-a-burst-of-aborts.md) | Fixed by [the client's window and backlog](bounding-the-debt.md) |
 | [T55: a nearer gateway kept another's ISO 20022 payments pending](bug-t55-a-nearer-gateway-starved-another.md) | Open in format 2 only |
 | [T56: after a change of seat, older entries were read a turn at a time](bug-t56-old-entries-waited-for-turns.md) | Fixed |
 | [T57. With syncs of 200 ms and failing replicas, transfers take over 10 s](bug-t57-slower-disks-under-churn.md) | Open |
 | [T58: a command with a fast clock withdrew an early key](bug-t58-an-early-key-was-withdrawn.md) | Fixed |
-| [T59: more of an outage's backlog fails](bug-t59-a-backlog-is-aborted.md) | Open |
+| [T59: more of an outage's backlog fails](bug-t59-a-backlog-is-aborted.md) | Fixed by [the client's window and backlog](bounding-the-debt.md) |
 | [T60: two shards that each need a very slow disk take 17 s](bug-t60-two-slow-shards.md) | Open |
-| [T61: fewer of a burst commit if it has waited for its shard](bug-t61-a-stall-costs-commits.md) | Open |
+| [T61: fewer of a burst commit if it has waited for its shard](bug-t61-a-stall-costs-commits.md) | Fixed by [the client's window and backlog](bounding-the-debt.md) |
 | [T63. A gateway that was starting signed with a key that had been replaced](bug-t63-a-starting-gateway-signed-with-the-old-key.md) | Fixed |
+| [T64. A moved cooperative's reports need its former shard](bug-t64-reports-need-the-former-home.md) | Open, and no test of the suite shows it |
+| [T65. Distant liars that hold out break the ten seconds, and more often with the new bench](bug-t65-liars-that-hold-out.md) | Open, and untraced |
 | [U4. The console, tried in a browser](bug-u4-the-console-in-a-browser.md) | Fixed |
 | [U6. Two commands did not follow amendments](bug-u6-commands-that-did-not-follow.md) | Fixed |
 | [U7: small gaps in the connectors](bug-u7-small-gaps-in-the-connectors.md) | Fixed |
@@ -646,6 +665,8 @@ Those that are open are the [known issues](../docs/known-issues.md).
 
 | Entry | Status |
 |---|---|
+| [Moves, an upgrade and floods, from outside](runs/moves-and-upgrades-from-outside.md) | Record |
+| [Where the main job's time goes, on separate machines](runs/the-time-of-the-main-job.md) | Record |
 | [What format 3 and once-keys cost](runs/what-format-3-costs.md) | Record |
 | [Format 3 from outside, and under wrong dates](runs/format-3-from-outside.md) | Record |
 | [Keys, payrolls and ISO 20022, repeated under faults](runs/nothing-is-paid-twice.md) | Record |
