@@ -110,7 +110,7 @@ pub async fn send_message(
     Ok((status, [(CONTENT_TYPE, MEDIA_TYPE)], report).into_response())
 }
 
-/// Repeats a step for which the gateway has no CPU. A message has its places, which bound how many wait like this,
+/// Repeats a step for which the gateway has no CPU, or its window no room. A message has its places, which bound how many wait like this,
 /// and a bank's resend would cost more.
 async fn patiently<T, F>(until: Instant, step: impl Fn() -> F) -> Result<T, Refusal>
 where
@@ -118,7 +118,7 @@ where
 {
     loop {
         match step().await {
-            Err(Refusal::Behind) if Instant::now() < until => {}
+            Err(Refusal::Behind | Refusal::Overloaded) if Instant::now() < until => {}
             done => return done,
         }
         sleep(LONGEST_PAUSE.mul_f64(rand::random())).await;
