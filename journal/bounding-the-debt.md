@@ -92,3 +92,9 @@ A review counted 29, and the aim was half as many. **That is missed:** seven wen
   Those are `--shards 4 --cooperatives 100 --cores 2.8 --round-trip-ms 0 --surge 56000`, with `--speed 100000` and with `--speed 400000 --slump`, at `2cfa25b5`. Most cases of T1 and T41 have a third of that CPU or less, and still failed then.
 - **A window grows only twofold in each round trip of a slow path.** After an overload, a sender whose every transfer takes 4 s is allowed 40 s to regain ten times its rate. The old window opened blindly in 10 s, and its test allowed 15.
 - **A replica's queues should be one queue.** A frame that its leader leaves out waits for a copy or a rotation.
+
+## A gateway that is further away than the manifest says
+
+A test sends 6,000 payments of ISO 20022 at once, through a gateway that is 300 ms from a shard whose manifest declares no distance. In one run 4,202 came back as pending.
+By reading the code, the window grows only about 1.6 times in such a round trip, so the backlog takes the burst for overload. Those payments now ask again for a third of their call's time, as they do when the gateway lacks CPU.
+**A burst of plain transfers at such a gateway can probably still be refused beside idle replicas.** A window that knew its client's round trip would mend that.

@@ -77,7 +77,16 @@ Two attacks on the design, before any code, found what the readers would have go
 ## Measured
 
 [`scripts/moving/measure.py`](scripts/moving/measure.py) has the two cases that matter, on real processes and with the lab's checker: `large`, and `growth` from four shards to sixteen.
-**Neither has been run at full size.** One small run of `large` moved a million accounts in 8.1 s, while that cooperative sent 2,000 transfers a second and two others as many.
+Each ran once at bb9259e6, on an otherwise idle machine of 32 cores. No transfer failed, and the checker found nothing. A cell is p50/p99/longest, in ms.
+
+| | Before | Transfers that name a mover | The others meanwhile | After | The commands |
+|---|--:|--:|--:|--:|---|
+| `growth --accounts 50000 --rate 5000 --seconds 80` | 26/57/95 | 43/339/**2,064** | 34/80/219 | 39/69/149 | 40.6 s in all, and 1.0 to 1.6 s for a move |
+| `large --accounts 10000000 --rate 10000 --seconds 70` | 24/194/324 | 26/206/278 | 70/213/279 | 26/50/179 | 29.3 s |
+
+`growth` names its moves by hand. In `large` no replica was seen to hold over 1.2 GB.
+
+An earlier, small run of `large` moved a million accounts in 8.1 s, while that cooperative sent 2,000 transfers a second and two others as many.
 None of 160,000 failed, the checker found nothing, and the mover waited 561 ms at most. That was a test build on six busy cores, so its latencies say nothing about the neighbours.
 
 A row takes 28 bytes, and a block sends up to 256 KiB by the usual rules, which is 9,400 accounts. So 50,000 accounts take six blocks, and ten million take 1,070.
@@ -94,8 +103,6 @@ Either the allocator clears memory that it reuses, or the time is not the alloca
 
 ## What remains
 
-- **The measurements:** `measure.py large --accounts 10000000 --rate 10000 --seconds 70` and `measure.py growth --accounts 50000 --rate 5000 --seconds 80`, on a quiet machine.
-  `growth` names its moves by hand, and has never been run.
 - **Reports of later periods can need a former home** ([T64](bug-t64-reports-need-the-former-home.md)).
 - **Rows are not compressed.** Variable-length integers and no row numbers would make a part about a third of its size, in the stream, both logs and both backups. That is an estimate.
 - **The destination allocates a cooperative's rows in one step,** on the replica's thread. At ten million that may cost it a view.

@@ -63,6 +63,63 @@ These are single runs of `66463cc`, which is `76339ac` with format 3. Times are 
 
 So the work is to change how replicas coordinate (shorter slots, and no turns for slow leaders), and to give gateways less to do.
 
+## After the first redesign
+
+`bb9259e` has one loop for the links, windows that follow the shard's speed, a bench by cover, early proposals, blocks every 40 ms and one mode in the client. It ran on a new set of machines, which lost more time to their hosts.
+
+**It is slower than before, though the simulator says that it is quicker.** These are single runs, in this order, and the last is of `eb55f89`, from before those changes, on the same machines.
+
+| | Limit | No fault injected | Three faults | No fault, blocks every 60 ms | `eb55f89`, no fault |
+|---|--:|--:|--:|--:|--:|
+| Half of the transfers | 42 | 168 | 218 | 179 | 156 |
+| 90% of the commits | | 397 | 626 | 461 | |
+| 99% of the transfers | 74 | **1,472** | **3,696** | Never | **595** |
+| The last | | 5,602 | 6,676 | 6,546 | 2,148 |
+| Failed | 0 | 0.52% | 0.96% | 1.6% | 0.14% |
+| CPU for a transfer, µs: replicas; gateways | 142 | 794; 626 | 829; 627 | 596; 561 | 510; 522 |
+| Cores that hosts took from the replicas' 128; the most from a gateways' machine | | 12.7; 2.7 | 12.6; 2.2 | 15.1; 2.9 | 9.7; 2.5 |
+| **Phases,** as above | | | | | |
+| The caller is late | 0 | 1; 1; 90 | 2; 2; 67 | 1; 1; 31 | |
+| From there until home builds its block | 10 | 62; 60; **863** | 82; 92; **1,319** | 80; 85; **841** | |
+| Home's consensus | 32 | 51; 51; 50 | 61; 59; 138 | 46; 46; 120 | |
+| Until the last shard builds its block | 0 | 12; 37; 17 | 16; 48; 202 | 7; 32; 53 | |
+| That shard's consensus | 32, if it crosses | 18; 54; 22 | 25; 64; 96 | 18; 50; 39 | |
+| From there until the caller has its answer | 0 | 22; 23; **621** | 32; 40; **569** | 25; 26; **639** | |
+| **A block is final** on half of the replicas; on 90%; on the last | 32 | 48; 65; 539 | 53; 128; 9,566 | | |
+| **A replica's next step needed,** %: a slot or a plan; votes; its disk; execution | | 27; 55; 14; 5 | 31; 51; 13; 5 | | |
+| **The cores** of the replicas' machines; of the gateways', % | | | | | |
+| Computing, in the product | | 22; 38 | 23; 38 | | |
+| In the kernel for the product | | 9; 11 | 9; 11 | | |
+| Idle, with a disk to wait for | | 8; 4 | 7; 4 | | |
+| Idle otherwise | | 31; 18 | 32; 15 | | |
+| Steal time | | 10; 10 | 10; 12 | | |
+| **The slowest 1%,** % of them: a view was lost or skipped; the answer was slow | | 57; 36 | 78; 20 | 60; 40 | |
+
+- **The shorter interval bought nothing here.** A block took 48 ms to become final, which is longer than the interval, and the replicas took a third more CPU than at 60 ms.
+- **Correct leaders were benched.** The 280 replicas logged 550 benchings in the run with no fault.
+- **One machine of gateways had 0.4 of its 8 cores idle,** in both runs with no fault. Slow answers there narrow its windows, which may be why more was refused. That is a guess.
+- The last column had less steal time, and no timeline to log. One run of each cannot say how much of the gap is the machines'.
+
+### One machine agrees
+
+`76339ac` and `bb9259e` took turns on an otherwise idle machine of 32 cores, with `scripts/measure NAME --seconds 12` and seeds 60201 to 60203. Steal time was at most 0.7 cores.
+Each version ran its own lab. The newer one has a client for each shard, so its replicas relay proofs and its lab takes about 150 µs for a transfer, against 88. That is a part of the gap, and we do not know how large.
+
+| | `76339ac` | `bb9259e` |
+|---|---|---|
+| No faults: p50 | 75, 69, 85 | 107, 88, 109 |
+| p99 | 274, 274, 246 | **387**, 257, **337** |
+| Replicas' µs | 357, 356, 376 | 354, 369, 362 |
+| Blocks a second | 15.3, 16.7, 15.0 | 12.4, 14.9, 12.8 |
+| `liars`: p99 | 536, 756, 988 | **Never, 1,576, never** |
+| Failed | None, 0.01%, none | **8.6%**, 0.01%, **1.4%** |
+| Answers later than 10 s | None | **31**, none, none |
+| Blocks a second | 12.7, 12.3, 8.2 | 3.7, 6.3, 5.5 |
+
+### What stands in the way
+
+The new bench and the windows were tuned in the simulator, where no machine is slow at random. The next step is to switch each change off by itself on real processes: the bench (`bench_ms = 0`), the windows, and the relaying of proofs to the lab's pools.
+
 ## Method
 
 There were 24 virtual machines of 8 cores in four sites, 20 ms apart. 16 ran the 280 replicas, and 8 ran the gateways and their callers. They lack AVX-512, their speeds differ by up to a factor of two,
@@ -75,4 +132,4 @@ and their traffic goes through tunnels on their own cores. Their clocks were set
 - **Phases and steps** are from [`scripts/timeline`](../../scripts/timeline), for commits after the first 2 s. A block counts as final once four replicas have it so. A typical figure is the mean between the 45th and 55th percentiles.
   The cores' shares are from `/proc`, over the whole run.
 
-Three runs were lost to our own setup. The replicas refused data that had been copied from the machine that made their keys, and twice they refused to vote because we had reused the keys of a run before.
+[The scripts](../scripts/machines) are kept. Three runs were lost to our own setup. The replicas refused data that had been copied from the machine that made their keys, and twice they refused to vote because we had reused the keys of a run before.
