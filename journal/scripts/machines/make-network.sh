@@ -1,15 +1,19 @@
 #!/usr/bin/env bash
 # make-network.sh NAME: deploys the brief's network into KIT/NAME.tgz. Each run needs one of its own.
-# REPLICA_HOSTS are the machines, site by site, in SITES sites that are ROUND_TRIP_MS apart. STREAM_WEIGHT is optional.
+# REPLICA_HOSTS are the machines, site by site, in SITES sites that are ROUND_TRIP_MS apart.
+# SHARDS is 40 unless it is set. SETTINGS may be lines such as `block_interval_ms = 60`, for the plan, the manifest or each replica.
 set -euo pipefail
 read -ra hosts <<<"$REPLICA_HOSTS"
-scratch=$(mktemp -d) && cd "$scratch"
+shards=${SHARDS:-40} scratch=$(mktemp -d) && cd "$scratch"
+apply() { while read -r line; do [[ -z $line ]] || sed -i "s/^${line%% *} = .*/$line/" "$@"; done <<<"${SETTINGS:-}"; }
 for n in "${!hosts[@]}"; do echo "${hosts[n]},site$((n * SITES / ${#hosts[@]}))"; done | sed 1ihost,site >machines.csv
-tallyport deploy plan --machines machines.csv --shards 40 --cooperatives 400 --accounts-per-cooperative 50000 --opening-balance 1000000
-[[ -z ${STREAM_WEIGHT:-} ]] || sed -i "s/^stream_weight = .*/stream_weight = $STREAM_WEIGHT/" plan.toml
-tallyport deploy keygen --dir players --cooperative 0-399 --auditor
+tallyport deploy plan --machines machines.csv --shards "$shards" --cooperatives $((10 * shards)) --accounts-per-cooperative 50000 --opening-balance 1000000
+apply plan.toml
+tallyport deploy keygen --dir players --cooperative 0-$((10 * shards - 1)) --auditor
 for host in "${hosts[@]}"; do tallyport deploy keygen --dir "$host" --host "$host"; done
 tallyport deploy assemble --round-trip-ms "$ROUND_TRIP_MS" ./*/part.toml
+apply network.toml
 for folder in players "${hosts[@]}"; do tallyport deploy join --dir "$folder"; done
+apply ./*/replicas/*/replica.toml
 tar czf "$KIT/$1.tgz" players "${hosts[@]}"
 rm -r "$scratch"
