@@ -606,9 +606,13 @@ impl Dispatcher {
                     }
                     Some(Ok(Some(decided))) => return Ok((decided, false)),
                     _ if now.wrong.is_some() => return Err(refusal),
-                    // Without the shard's date, the gateway's own clock may be what is at fault.
-                    Some(Ok(None) | Err(Refusal::NeverDecided(_))) if !now.is_guess => {
-                        return Err(refusal);
+                    Some(Ok(None) | Err(Refusal::NeverDecided(_))) => {
+                        // Without the shard's date, the gateway's own clock may be what is at fault.
+                        let compared = self.timekeeper.compared(&*self.clock);
+                        let compared = self.by(deadline.history_ends(), compared).await;
+                        now = compared.ok_or(client::Error::Unavailable(self.shard()))?;
+                        self.untimely(request, now).map_or(Ok(()), Err)?;
+                        break;
                     }
                     _ => return Err(client::Error::Unavailable(self.shard()).into()),
                 }

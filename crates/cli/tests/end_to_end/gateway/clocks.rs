@@ -250,3 +250,15 @@ fn so_is_one_that_a_stopped_gateway_or_a_command_had_sent() {
     caller.post("/v1/transfers?wait=60", &rent, &body).is_problem(402, "expired");
     assert_eq!(caller.balance("1:1"), OPENING);
 }
+
+/// Its first pulse fails, and the next is up to a second away.
+#[test]
+fn a_gateway_that_started_before_its_shard_calls_an_early_key_early_as_soon_as_the_shard_answers() {
+    let scratch = Scratch::new();
+    scratch.create();
+    let _gateway = Process::start(&scratch, "--as 1");
+    let _dev = scratch.dev("--no-gateways");
+    let caller = Caller::spending(&scratch, 1);
+    let early = caller.post("/v1/transfers?wait=60", &uuid(600), &payment("1:1", "2:1", 1));
+    early.is_problem(429, "idempotency_key_premature");
+}
