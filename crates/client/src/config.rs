@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_protocol::Certified;
 
-use crate::{Heights, Keeper, Seen};
+use crate::{Certificates, Heights, Keeper, Seen};
 
 /// A client's settings.
 #[derive(Clone, Debug)]
@@ -24,6 +24,8 @@ pub struct Config {
     pub headers: Vec<Certified>,
     /// Where those two are kept for the next client. Every answer waits for it.
     pub keeper: Option<Arc<dyn Keeper>>,
+    /// The certificates that need no check. Clients whose settings are clones of each other share them.
+    pub certificates: Certificates,
     /// Whether the client keeps a link to each replica of its cooperatives' shards, so that one
     /// which starts is shown the latest header before it votes. Any client shows that when it connects.
     pub stands_witness: bool,
@@ -52,6 +54,7 @@ impl Default for Config {
             heights: Heights::default(),
             headers: Vec::new(),
             keeper: None,
+            certificates: Certificates::default(),
             stands_witness: false,
             coalesces_wakeups: false,
             quiet_calls: 256,

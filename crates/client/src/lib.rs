@@ -52,6 +52,7 @@
 mod absence;
 mod answers;
 mod blocks;
+mod certificates;
 mod client;
 mod clock;
 mod config;
@@ -81,6 +82,7 @@ mod unused;
 mod wrong_clock;
 
 pub use answers::{Balance, Decided, Statement};
+pub use certificates::Certificates;
 pub use client::Client;
 pub use config::Config;
 pub use error::Error;

@@ -3,20 +3,25 @@
 use std::sync::Arc;
 
 use parking_lot::RwLock;
-use tallyport_client::Client;
+use tallyport_client::{Certificates, Client};
 use tallyport_protocol::CooperativeId;
 
-/// The client of each pool. Clones share it.
+/// Clones share it.
 #[derive(Clone, Default)]
-pub struct Neighbours(Arc<RwLock<Vec<Client>>>);
+pub struct Neighbours {
+    /// That of each pool.
+    clients: Arc<RwLock<Vec<Client>>>,
+    /// What one pool has checked, the others need not.
+    pub(crate) certificates: Certificates,
+}
 
 impl Neighbours {
     pub(crate) fn add(&self, client: Client) {
-        self.0.write().push(client);
+        self.clients.write().push(client);
     }
 
     /// The highest of a cooperative's heights that any of them has seen.
     pub(crate) fn height_of(&self, cooperative: CooperativeId) -> u64 {
-        self.0.read().iter().map(|client| client.height_of(cooperative)).max().unwrap_or(0)
+        self.clients.read().iter().map(|client| client.height_of(cooperative)).max().unwrap_or(0)
     }
 }

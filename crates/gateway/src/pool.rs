@@ -19,7 +19,7 @@ use std::{
 };
 
 use futures::future::try_join_all;
-use tallyport_client::{Client, Config, Credentials};
+use tallyport_client::{Certificates, Client, Config, Credentials};
 use tallyport_protocol::{LiveNetwork, SecretKey};
 use tokio::{
     runtime::{Builder, Handle},
@@ -91,7 +91,7 @@ impl Pool {
             start_thread(members.clone(), press.clone()).map_err(Error::Thread)?;
         let opening = runtime.spawn(async move {
             let stores = try_join_all(settings.iter().map(|it| Stores::open(it, &network))).await?;
-            let client = connect(network, &settings)?;
+            let client = connect(network, &settings, neighbours.certificates.clone())?;
             neighbours.add(client.clone());
             let open = |(settings, stores): (Settings, _)| {
                 let own = client.only_for(settings.cooperative);
@@ -107,7 +107,11 @@ impl Pool {
     }
 }
 
-fn connect(network: LiveNetwork, settings: &[Settings]) -> Result<Client, Error> {
+fn connect(
+    network: LiveNetwork,
+    settings: &[Settings],
+    certificates: Certificates,
+) -> Result<Client, Error> {
     let folders = settings.iter().map(|it| (it.cooperative, it.data()));
     let (floor, seen) = Floor::open(folders, network.clone())?;
     let window = settings.iter().map(|it| it.limits.pending_requests).fold(MAX_OPEN, usize::min);
@@ -115,6 +119,7 @@ fn connect(network: LiveNetwork, settings: &[Settings]) -> Result<Client, Error>
         stands_witness: true,
         coalesces_wakeups: true,
         window,
+        certificates,
         ..Config::kept_by(Arc::new(floor), seen)
     };
     let keys = settings.iter().map(|it| (it.cooperative, it.key.clone()));

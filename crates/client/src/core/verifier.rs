@@ -1,24 +1,22 @@
 //! Checks certificates, each recent header's only once.
 
-use std::collections::{BTreeMap, VecDeque};
-
 use rand::CryptoRng;
-use tallyport_protocol::{Certified, Header, LiveNetwork, ProofError, ShardId, SignatureBatch};
+use tallyport_protocol::{
+    Certificate, Certified, Header, LiveNetwork, ProofError, ShardId, SignatureBatch,
+};
 
-/// How many verified headers of one shard outlast their turn. A header that comes again does so within a few blocks.
-const REMEMBERED: usize = 8;
+use crate::Certificates;
 
 pub struct Verifier {
     network: LiveNetwork,
-    /// The last to be verified first.
-    verified: BTreeMap<ShardId, VecDeque<Certified>>,
-    /// The shards that have been added to in this turn.
-    grown: Vec<ShardId>,
+    recent: Certificates,
+    /// This turn's batch, by shard and height. It may have more of one shard than are recent.
+    batch: Vec<Certified>,
 }
 
 impl Verifier {
-    pub fn new(network: LiveNetwork) -> Self {
-        Self { network, verified: BTreeMap::new(), grown: Vec::new() }
+    pub fn new(network: LiveNetwork, recent: Certificates) -> Self {
+        Self { network, recent, batch: Vec::new() }
     }
 
     /// Checks that this is a final header of `shard`.
@@ -33,10 +31,10 @@ impl Verifier {
     ) -> Result<(), ProofError> {
         match self.known(&certified.header) {
             Some(_) if certified.header.shard != shard => return Err(ProofError::Shard),
-            Some(known) => certified.certificate = known.certificate.clone(),
+            Some(known) => certified.certificate = known,
             None => {
                 certified.verify(&self.network, shard, rng)?;
-                self.remember(certified);
+                self.recent.add(&self.network, certified);
             }
         }
         Ok(())
@@ -45,30 +43,33 @@ impl Verifier {
     /// Begins a turn. It does ahead of [`Self::verify`], in one batch, the work for these headers. If the batch fails
     /// nothing is learnt, and `verify` finds the culprit.
     pub fn verify_together(&mut self, mut headers: Vec<&Certified>, rng: &mut impl CryptoRng) {
-        for shard in self.grown.drain(..) {
-            let kept = self.verified.entry(shard).or_default();
-            kept.truncate(REMEMBERED);
-            kept.shrink_to(2 * REMEMBERED);
+        self.batch = Vec::new();
+        if headers.len() < 2 {
+            return;
         }
         headers.retain(|it| self.known(&it.header).is_none());
-        headers.sort_by_key(|it| (it.header.shard, it.header.height));
+        headers.sort_by_key(|it| place(&it.header));
         headers.dedup_by(|a, b| a.header == b.header);
         let mut batch = SignatureBatch::default();
         if headers.len() > 1
             && headers.iter().all(|it| it.check(&self.network, it.header.shard, &mut batch).is_ok())
             && batch.verify(rng)
         {
-            headers.into_iter().for_each(|certified| self.remember(certified));
+            headers.iter().for_each(|certified| self.recent.add(&self.network, certified));
+            self.batch = headers.into_iter().cloned().collect();
         }
     }
 
-    fn known(&self, header: &Header) -> Option<&Certified> {
-        let known = self.verified.get(&header.shard)?.iter().find(|it| it.header == *header);
+    fn known(&self, header: &Header) -> Option<Certificate> {
+        let at = self.batch.partition_point(|it| place(&it.header) < place(header));
+        let known = match self.batch.get(at).filter(|it| it.header == *header) {
+            Some(batched) => Some(batched.certificate.clone()),
+            None => self.recent.of(&self.network, header),
+        };
         known.filter(|_| !self.network.has_undone(header))
     }
+}
 
-    fn remember(&mut self, certified: &Certified) {
-        self.grown.push(certified.header.shard);
-        self.verified.entry(certified.header.shard).or_default().push_front(certified.clone());
-    }
+fn place(header: &Header) -> (ShardId, u64) {
+    (header.shard, header.height)
 }

@@ -7,12 +7,14 @@ use tallyport_protocol::{
     CooperativeId, Decision, Digest, FAULTS, Header, Outcome, QUORUM, Reason, Request, RequestKey,
     ShardId, SignedRequest, StreamHead,
     merkle::Tree,
+    signatures_checked,
     wire::{Status, ToClient, ToReplica},
 };
 use tokio::{spawn, time::Instant};
 
 use crate::{
-    shards::Block,
+    epochs,
+    shards::{Block, Shards},
     stage::{HOME, Stage, is_a_question, pass, payment, still_waits},
 };
 
@@ -83,6 +85,35 @@ async fn no_forged_decision_is_believed() {
         stage.say(HOME.replica(1), genuine);
         assert_eq!(call.await.unwrap().unwrap().outcome(), Outcome::Committed);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn clients_that_share_certificates_check_each_once_and_only_for_the_same_keys() {
+    let config = Config::default();
+    let strangers = Shards::new(16).edited(|mut it| {
+        it.replicas.iter_mut().zip(0..).for_each(|(it, n)| it.key = epochs::key(n).public());
+        it
+    });
+    let [first, second] = [(); 2].map(|()| Stage::with(config.clone()));
+    let (request, stranger) = (first.transfer(&[0]), Stage::on(strangers, config, 1));
+    let its_own = stranger.transfer(&[0]);
+    let decisions = [(&first, &request), (&stranger, &its_own)]
+        .map(|(stage, it)| stage.shards.decision(it, Outcome::Committed));
+    let mut block = first.shards.block(HOME, 5, &decisions);
+    for (stage, signatures) in [(&first, QUORUM), (&second, 0)] {
+        let call = stage.client.submit(request.clone());
+        pass(5).await;
+        let before = signatures_checked();
+        stage.say(HOME.replica(0), block.clone());
+        let receipt = call.await.unwrap().receipt();
+        assert_eq!(signatures_checked() - before, signatures as u64);
+        receipt.verify(&stage.shards.network, &mut rand::rng()).unwrap();
+        // The second must not put this in its receipt.
+        block.finality.certified.certificate.signatures.reverse();
+    }
+    let call = spawn(stranger.client.submit(its_own));
+    stranger.say(HOME.replica(0), block);
+    assert!(still_waits(&call).await);
 }
 
 #[tokio::test(start_paused = true)]

@@ -38,7 +38,7 @@ use crate::{
     trace::{Action, Op, Trace},
 };
 
-/// How many operations a second one thread is given, with room to spare. Each client of a pool checks every shard's certificates for itself.
+/// How many operations a second one thread is given, with room to spare.
 const POOLED_PER_S: usize = 3_500;
 const CALLED_PER_S: usize = 9_000;
 
