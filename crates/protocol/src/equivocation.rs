@@ -1,8 +1,13 @@
 //! Proof that a replica broke the rules of consensus, checkable offline with only the manifest.
 
-use borsh::{BorshDeserializeBounded, BorshSerialize};
+use std::iter::zip;
 
-use crate::{DecodeError, Network, ReplicaId, Signature, Vote, VoteKind, decode, encode};
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+use smallvec::SmallVec;
+
+use crate::{
+    DecodeError, Network, ReplicaId, Signature, SignatureBatch, Vote, VoteKind, decode, encode,
+};
 
 const MAGIC: &[u8] = b"tallyport equivocation 1\n";
 
@@ -29,6 +34,24 @@ impl SignedVote {
 }
 
 impl Vote {
+    /// A bit for each of these replicas of its shard whose signature [is true](SignedVote::is_by). They are checked together.
+    pub fn true_signers<'a>(
+        &self,
+        network: &Network,
+        signed: impl IntoIterator<Item = (u8, &'a Signature)>,
+    ) -> u8 {
+        let Ok(then) = network.at(crate::term::epoch_of_view(self.view)) else { return 0 };
+        let (digest, mut batch) = (self.digest(network), SignatureBatch::default());
+        let mut signers = SmallVec::<[u8; 8]>::new();
+        for (index, signature) in signed {
+            if let Some(replica) = then.replica(self.shard.replica(index)) {
+                batch.push(&replica.key, digest, signature);
+                signers.push(1 << index);
+            }
+        }
+        zip(signers, batch.verdicts()).filter(|it| it.1).fold(0, |all, (signer, _)| all | signer)
+    }
+
     /// Whether no correct replica signs both. It may notarize a block and then give up on the view,
     /// or finalize another that a quorum has notarized.
     pub fn conflicts_with(&self, other: &Self) -> bool {

@@ -1,11 +1,11 @@
 //! Counts votes, and checks as few signatures as make a certificate.
 //!
 //! A link shows who sent a vote, so its signature matters only once it is to be shown to others. None is checked
-//! until a quorum has cast the same vote, none twice, and none of this replica's own.
+//! until a quorum has cast the same vote, and none of this replica's own. A quorum's are checked in one batch.
 
 use std::collections::BTreeMap;
 
-use tallyport_protocol::{Certificate, Network, QUORUM, REPLICAS, SignedVote, Vote};
+use tallyport_protocol::{Certificate, Network, QUORUM, REPLICAS, Signature, SignedVote, Vote};
 
 use super::Phase;
 
@@ -42,8 +42,11 @@ impl Tally {
                 return Some(Certificate { signers, signatures });
             }
             let unchecked = same.filter(|(_, it)| !it.is_checked).take(QUORUM - checked.len());
-            for (signer, Ballot { signed, .. }) in Vec::from_iter(unchecked) {
-                let is_checked = signed.is_by(network, vote.shard.replica(signer));
+            let unchecked = Vec::from_iter(unchecked.map(|(signer, it)| (signer, it.signed)));
+            let signatures = unchecked.iter().map(|(signer, it)| (*signer, &it.signature));
+            let true_signers = vote.true_signers(network, signatures);
+            for (signer, signed) in unchecked {
+                let is_checked = true_signers & 1 << signer != 0;
                 ballots[usize::from(signer)] = is_checked.then_some(Ballot { signed, is_checked });
                 if !is_checked {
                     on_forger(signer);
@@ -54,13 +57,13 @@ impl Tally {
 
     /// Whether a peer's certificate is true.
     pub fn verify(&self, network: &Network, vote: Vote, certificate: &Certificate) -> bool {
-        let is_true = |(signer, &signature)| {
-            let signed = SignedVote { vote, signature };
-            self.ballot(signer, vote.view, Phase::of(&vote))
-                == Some(Ballot { signed, is_checked: true })
-                || signed.is_by(network, vote.shard.replica(signer))
+        let is_new = |&(signer, &signature): &(u8, &Signature)| {
+            let known = Ballot { signed: SignedVote { vote, signature }, is_checked: true };
+            self.ballot(signer, vote.view, Phase::of(&vote)) != Some(known)
         };
-        certificate.signers.count_ones() as usize == QUORUM && certificate.signed().all(is_true)
+        let new = || certificate.signed().filter(is_new);
+        certificate.signers.count_ones() as usize == QUORUM
+            && vote.true_signers(network, new()).count_ones() as usize == new().count()
     }
 
     pub fn ballot(&self, signer: u8, view: u64, phase: Phase) -> Option<Ballot> {
