@@ -281,7 +281,7 @@ impl<V: BorshSerialize + BorshDeserializeBounded> Table<V> {
         &self,
         view: &impl View,
         keys: impl RangeBounds<K>,
-    ) -> impl Iterator<Item = Result<V, Error>> {
+    ) -> impl DoubleEndedIterator<Item = Result<V, Error>> {
         view.readable().range(&self.0, keys).map(|found| Ok(decode(&found.value()?)?))
     }
 

@@ -24,6 +24,7 @@ mod credit;
 mod decision;
 mod directory;
 mod encoding;
+pub mod end_to_end;
 mod entry;
 mod equivocation;
 mod evidence;
@@ -150,7 +151,7 @@ pub use pausing::{Pausing, Try};
 pub use placement::{MAX_MOVED, STAY_HEIGHTS, Stay};
 pub use program::{Program, Versions};
 pub use promise::{COMMIT_BLOCKS, PROMISE};
-pub use purpose::{MAX_END_TO_END_CHARS, MAX_RESERVATION_S, Purpose, Return, ReturnReason};
+pub use purpose::{MAX_RESERVATION_S, Purpose, Return, ReturnReason};
 pub use receipt::{Receipt, ReceiptError, ShardProof};
 pub use rekey::{Rekey, RekeyError, RekeyNews, Rekeys};
 pub use request::{

@@ -4,7 +4,7 @@ use std::{io, ops::Deref, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 
-use crate::{AccountId, Leg, MAX_END_TO_END_CHARS, MAX_REFERENCE_BYTES, Purpose, Side, Transfer};
+use crate::{AccountId, Leg, MAX_REFERENCE_BYTES, Purpose, Side, Transfer, end_to_end};
 
 /// What a transfer is for.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
@@ -25,7 +25,7 @@ impl Memo {
     /// Fails if a text is too long.
     pub fn new(particulars: Particulars) -> io::Result<Self> {
         let fits = particulars.reference.len() <= MAX_REFERENCE_BYTES
-            && particulars.end_to_end.chars().count() <= MAX_END_TO_END_CHARS;
+            && end_to_end::fits(&particulars.end_to_end);
         fits.then(|| Self::unchecked(particulars))
             .ok_or_else(|| io::Error::other("a transfer's text is too long"))
     }

@@ -7,9 +7,6 @@ use serde_with::SerializeDisplay;
 
 use crate::{ParseError, RequestKey};
 
-/// The longest end-to-end id, as in ISO 20022.
-pub const MAX_END_TO_END_CHARS: usize = 35;
-
 /// The longest that a reservation lasts: 30 days.
 pub const MAX_RESERVATION_S: u32 = 30 * 86_400;
 

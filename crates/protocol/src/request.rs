@@ -6,9 +6,9 @@ use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 use smallvec::SmallVec;
 
 use crate::{
-    AccountId, Amount, CooperativeId, Digest, Domain, Few, MAX_END_TO_END_CHARS, MAX_RESERVATION_S,
-    Network, Once, Posting, Purpose, RequestId, RequestKey, ReturnEvidence, SecretKey, ShardId,
-    Side, Signature, returns::RETURN_WEIGHT,
+    AccountId, Amount, CooperativeId, Digest, Domain, Few, MAX_RESERVATION_S, Network, Once,
+    Posting, Purpose, RequestId, RequestKey, ReturnEvidence, SecretKey, ShardId, Side, Signature,
+    end_to_end, returns::RETURN_WEIGHT,
 };
 
 const REQUEST: Domain = Domain::new("tallyport request");
@@ -99,7 +99,7 @@ impl Transfer {
         if self.reference.len() > MAX_REFERENCE_BYTES {
             return Err(Malformed::ReferenceTooLong);
         }
-        if self.end_to_end.chars().count() > MAX_END_TO_END_CHARS {
+        if !end_to_end::fits(&self.end_to_end) {
             return Err(Malformed::EndToEndTooLong);
         }
         if let Some(leg) = self.legs().find(|leg| leg.amount == Amount::ZERO) {
@@ -186,8 +186,12 @@ pub enum Malformed {
     TooManyLegs,
     #[error("a reference has at most {MAX_REFERENCE_BYTES} bytes")]
     ReferenceTooLong,
-    #[error("an end-to-end id has at most {MAX_END_TO_END_CHARS} characters")]
+    #[error("an end-to-end id has at most {} characters, or is a UUID", end_to_end::MAX_CHARS)]
     EndToEndTooLong,
+    #[error(
+        "an end-to-end id with 36 characters needs format 3, which the council has not switched on. Leave its hyphens out"
+    )]
+    EndToEndOff,
     #[error("the amount for account {0} is zero")]
     ZeroAmount(AccountId),
     #[error("account {0} is named twice")]
@@ -244,7 +248,7 @@ impl Action {
             }) => {
                 // A preview may be malformed, and its weight must bound its size all the same.
                 let excess = reference.len().saturating_sub(MAX_REFERENCE_BYTES)
-                    + end_to_end.len().saturating_sub(size_of::<char>() * MAX_END_TO_END_CHARS);
+                    + end_to_end.len().saturating_sub(size_of::<char>() * end_to_end::MAX_CHARS);
                 let least = if purpose.as_return().is_some() { RETURN_WEIGHT } else { 0 };
                 (least.max(debits.len() + credits.len()) + excess) as u32
             }
@@ -361,6 +365,11 @@ impl Request {
             return Err(Malformed::Lifetime);
         }
         self.transfer().map_or(Ok(()), Transfer::check)?;
+        if !network.has_format_3()
+            && self.transfer().is_some_and(|it| end_to_end::is_long(&it.end_to_end))
+        {
+            return Err(Malformed::EndToEndOff);
+        }
         match &self.once {
             Some(_) if !network.has_once_keys() => return Err(Malformed::OnceKeysOff),
             Some(once) if self.transfer().is_none() || once.also == Some(once.name) => {

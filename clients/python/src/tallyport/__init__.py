@@ -4,7 +4,7 @@ An account is `"COOP:MEMBER"`, amounts are whole minor units, and times are mill
 """
 
 from .absence import Absence, verify_absence
-from .books import Account, Entry, Progress
+from .books import Account, Entry, Found, Progress
 from .client import Client
 from .credit import Credit, verify_credit
 from .errors import (
@@ -52,6 +52,7 @@ __all__ = [
     "Delivery",
     "Entry",
     "Event",
+    "Found",
     "InvalidManifest",
     "InvalidReceipt",
     "InvalidWebhook",

@@ -14,7 +14,6 @@ from uuid import UUID
 
 from .errors import InvalidReceipt
 from .requests import (
-    MAX_END_TO_END_CHARACTERS,
     MAX_LEGS,
     MAX_REFERENCE_BYTES,
     RETURN_REASON,
@@ -26,6 +25,7 @@ from .requests import (
     Reason,
     Void,
     VoidReason,
+    is_end_to_end,
 )
 
 QUORUM = 5
@@ -429,9 +429,6 @@ def _line(cursor: _Cursor) -> Line:
         purpose=_purpose(cursor),
         encoded=cursor.since(start),
     )
-    if (
-        len(line.reference.encode()) > MAX_REFERENCE_BYTES
-        or len(line.end_to_end) > MAX_END_TO_END_CHARACTERS
-    ):
+    if len(line.reference.encode()) > MAX_REFERENCE_BYTES or not is_end_to_end(line.end_to_end):
         raise InvalidReceipt("encoding", "a text of its line is too long")
     return line

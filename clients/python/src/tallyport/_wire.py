@@ -64,6 +64,7 @@ class Page(BaseModel):
     opening_balance: int | None = None
     closing_balance: int | None = None
     is_final: bool = False
+    known_since_ms: int | None = None
 
 
 class Accounts(BaseModel):

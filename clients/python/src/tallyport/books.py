@@ -52,6 +52,15 @@ class Entry:
 
 
 @dataclass(frozen=True)
+class Found:
+    """All the entries that a search has found, oldest first."""
+
+    entries: list[Entry]
+    known_since_ms: int | None
+    """If it is set, earlier entries could not be searched, as when they have been pruned."""
+
+
+@dataclass(frozen=True)
 class Progress:
     """How far a gateway has got with its copy of the entries. It fetches the others when asked."""
 

@@ -18,7 +18,7 @@ from ._connections import Connections
 from ._http import Patience, call
 from ._submission import Submission, fetch_receipt, has_co_payers, verify_following
 from ._undated import UndatedSubmission
-from .books import Account, Entry, Progress
+from .books import Account, Entry, Found, Progress
 from .credit import Credit, verify_credit
 from .errors import InvalidReceipt, Refused, Unavailable
 from .ibans import iban
@@ -42,6 +42,7 @@ from .reservations import Notice, Reservation, Terms
 from .webhooks import WebhookStatus
 
 T = TypeVar("T")
+Query = dict[str, int | str]
 
 _ACCOUNT, _CONSENT, _PAGE = TypeAdapter(Account), TypeAdapter(Consent), TypeAdapter(_wire.Page)
 _WEBHOOK = TypeAdapter(WebhookStatus)
@@ -128,7 +129,8 @@ class Client:
         or else a `new_key()` or a `dated_key()`, which is for ever. An exception means that this
         call moved no money. A refusal of its token or its account is `Unknown`, with a `refusal`.
 
-        `end_to_end` is your own id for the payment, of up to 35 characters. Both entries show it.
+        `end_to_end` is your own id for the payment: a UUID, or up to 35 characters. Both entries
+        show it, and `find` finds them by it.
 
         With `full_vote` every shard is asked first, even one that has said yes in advance. That is
         slower, and less likely to be left in flight by a shard's outage.
@@ -346,15 +348,41 @@ class Client:
         before: date | str | None = None,
         after: int | None = None,
         page_size: int = 100,
+        newest_first: bool = False,
     ) -> Iterator[Entry]:
         """An account's entries, or else the cooperative's, fetched page by page.
 
         `since` and `before` are days in UTC, or datetimes that have a zone, or their ISO text.
         `after` is a cursor. The statement is whole if the iterator ends. Otherwise it raises.
         """
-        query = {"limit": natural("page_size", page_size)} | _dates(since, before)
-        pages = self._pages(_owner(account), query, _cursor(after))
+        query: Query = {"limit": natural("page_size", page_size), **_dates(since, before)}
+        after = _cursor(after)
+        if of_type("newest_first", newest_first, bool, "True or False"):
+            # Without a cursor, the gateway would pass over what has been pruned.
+            query["order"], after = "newest", after or 0
+        pages = self._pages(_owner(account), query, after)
         return (entry for page in pages for entry in page.data)
+
+    def find(
+        self, end_to_end: str, account: str | None = None, *, since: date | str | None = None
+    ) -> Found:
+        """The entries with an end-to-end id, paid or received: a payment's, and its returns'.
+
+        If there are none, no such payment was committed before this call, and since the answer's
+        `known_since_ms`. A UUID is found with or without its hyphens.
+        """
+        query: Query = {"end_to_end": _arguments.text("end_to_end", end_to_end)}
+        return self._search(_owner(account), query | _dates(since, None), None)
+
+    def returns_of(self, entry: Entry) -> list[Entry]:
+        """The entries of an entry's account that pay its transfer back."""
+        entry = of_type("entry", entry, Entry, "an Entry")
+        return self._search(entry.account, {"return_of": str(entry.transfer)}, entry.cursor).entries
+
+    def _search(self, account: str | None, query: Query, after: int | None) -> Found:
+        pages = list(self._pages(account, query | {"limit": 1000}, after))
+        horizons = [page.known_since_ms for page in pages if page.known_since_ms is not None]
+        return Found([entry for page in pages for entry in page.data], max(horizons, default=None))
 
     def period_statement(
         self,
@@ -364,7 +392,7 @@ class Client:
         before: date | str | None = None,
     ) -> PeriodStatement:
         """A whole `statement` between the account's balances, or else the cooperative's totals."""
-        query = {"limit": 1000, "balances": True} | _dates(since, before)
+        query: Query = {"limit": 1000, "balances": True, **_dates(since, before)}
         pages = list(self._pages(_owner(account), query, None, is_report=True))
         opening, closing = pages[0].opening_balance, pages[-1].closing_balance
         entries = [entry for page in pages for entry in page.data]
@@ -373,10 +401,11 @@ class Client:
         return PeriodStatement(opening, entries, closing, pages[-1].is_final)
 
     def _pages(
-        self, account: str | None, query: dict[str, int], after: int | None, is_report: bool = False
+        self, account: str | None, query: Query, after: int | None, is_report: bool = False
     ) -> Iterator[_wire.Page]:
         path = "/v1/statement" if account is None else f"/v1/accounts/{account}/statement"
-        end: dict[str, str] = {}
+        end: Query = {}
+        is_newest_first, until = query.get("order") == "newest", None
         while True:
             params = _wire.entries(after) | query | end
             page = self._ask(_PAGE, "GET", path, params=params, is_report=is_report)
@@ -384,13 +413,18 @@ class Client:
                 _check_subject(account or entry.account, entry.account)
                 if entry.cursor <= (after or 0):
                     raise Unavailable(f"the gateway sent entry {entry.cursor} after entry {after}")
-                after = entry.cursor
+                if until is not None and entry.cursor > until:
+                    raise Unavailable(f"the gateway sent entry {entry.cursor} out of order")
+                after, until = (
+                    (after, entry.cursor - 1) if is_newest_first else (entry.cursor, None)
+                )
             yield page
             if not page.has_more:
                 return
             # Only the statement's end is taken from that address, so the token goes nowhere else.
-            until = httpx.URL(page.next_page).params.get("until")
-            after, end = page.next, {} if until is None else {"until": until}
+            last = httpx.URL(page.next_page).params.get("until")
+            end = {} if last is None else {"until": last}
+            after = after if is_newest_first else page.next
 
     def positions(
         self, *, since: date | str | None = None, before: date | str | None = None

@@ -21,7 +21,16 @@ from ._primitives import keyed_hash
 from ._tables import REPLICAS_PER_SHARD
 from .errors import InvalidReceipt
 from .network import Network, checked_network
-from .requests import AccountChange, Action, Once, Reason, Transfer, Void, flaw
+from .requests import (
+    MAX_END_TO_END_CHARACTERS,
+    AccountChange,
+    Action,
+    Once,
+    Reason,
+    Transfer,
+    Void,
+    flaw,
+)
 
 _MAX_LIFETIME_MS = 60_000
 _MAX_PATH_DIGESTS = 64
@@ -134,6 +143,8 @@ def _check_request(request: Request, network: Network, epoch: int) -> None:
         )
         if why := flaw(debits, credits, action.reference, action.end_to_end, action.purpose):
             raise InvalidReceipt("request", why)
+        if len(action.end_to_end) > MAX_END_TO_END_CHARACTERS and network.format_in(epoch) < 3:
+            raise InvalidReceipt("request", "its end-to-end id is too long for format 2")
         first = (action.credits if action.purpose.is_payees else action.debits)[0].account
     else:
         first = action.account

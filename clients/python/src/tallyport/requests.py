@@ -1,5 +1,6 @@
 """What a cooperative can ask for, and why that may be aborted."""
 
+import re
 from collections.abc import Collection, Mapping
 from dataclasses import dataclass, field
 from typing import Literal
@@ -8,6 +9,7 @@ from uuid import UUID
 MAX_LEGS = 1_000
 MAX_REFERENCE_BYTES = 140
 MAX_END_TO_END_CHARACTERS = 35
+_UUID = r"[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}"
 MAX_RESERVATION_S = 30 * 86_400
 RETURN_REASON = "[A-Z0-9]{4}"
 """The form of ISO 20022's codes."""
@@ -116,6 +118,11 @@ class Void:
     """The request that held the key, if one did. Its receipt has the payment's outcome."""
 
 
+def is_end_to_end(text: str) -> bool:
+    """Whether a transfer may have this end-to-end id. A UUID with its hyphens needs format 3."""
+    return len(text) <= MAX_END_TO_END_CHARACTERS or re.fullmatch(_UUID, text) is not None
+
+
 def flaw(
     debits: Collection[tuple[str, int]],
     credits: Collection[tuple[str, int]],
@@ -136,8 +143,8 @@ def flaw(
         f"its reservation is not for 1 to {MAX_RESERVATION_S} seconds": (
             seconds is not None and not 1 <= seconds <= MAX_RESERVATION_S
         ),
-        f"its end-to-end id has over {MAX_END_TO_END_CHARACTERS} characters": (
-            len(end_to_end) > MAX_END_TO_END_CHARACTERS
+        f"its end-to-end id has over {MAX_END_TO_END_CHARACTERS} characters, and is no UUID": (
+            not is_end_to_end(end_to_end)
         ),
         f"its transfer has over {MAX_LEGS} legs": len(legs) > MAX_LEGS,
         f"its reference has over {MAX_REFERENCE_BYTES} bytes": (

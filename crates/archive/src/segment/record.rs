@@ -11,8 +11,8 @@
 
 use tallyport_protocol::{
     AccountId, Action, Amount, CooperativeId, Decision, Digest, EntryLink, ExtractLine, Few, Leg,
-    MAX_END_TO_END_CHARS, MAX_REFERENCE_BYTES, Memo, Movement, Network, Particulars, Parties,
-    Purpose, Request, RequestKey, Side, SignedRequest, Transfer,
+    MAX_REFERENCE_BYTES, Memo, Movement, Network, Particulars, Parties, Purpose, Request,
+    RequestKey, Side, SignedRequest, Transfer, end_to_end,
 };
 
 use super::{
@@ -150,7 +150,7 @@ fn write_purpose(out: &mut Writer, end_to_end: &str, purpose: Purpose) {
 }
 
 fn read_purpose(from: &mut Reader<'_>) -> Result<(String, Purpose), Flaw> {
-    Ok((from.text(MAX_END_TO_END_CHARS * char::MAX.len_utf8())?, from.value()?))
+    Ok((from.text(end_to_end::MAX_CHARS * char::MAX.len_utf8())?, from.value()?))
 }
 
 fn write_request(out: &mut Writer, SignedRequest { request, signatures, .. }: &SignedRequest) {

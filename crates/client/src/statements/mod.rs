@@ -8,6 +8,7 @@
 //! |---|---|---|
 //! | The entries of some dates | Each entry's time and [era](Entry::era) | [`dates`] |
 //! | The entries of one account | The account's latest entry, and each one's [link](Entry::previous) | [`account`] |
+//! | The entries with one end-to-end id, or one payment's returns | The index of the caller's copies, and otherwise every entry | [`marks`] |
 //! | The entries of one transfer | Each entry's id, of which it keeps an [`index`] | [`search`] |
 //!
 //! The end of the day is built on those and on the [`calendar`]: [`periods`], [`balances`], [`positions`] and the auditor's [`matrix`].
@@ -19,12 +20,14 @@
 //! same checks apply to both, so copies may have any holes.
 
 mod account;
+mod backwards;
 mod balances;
 mod calendar;
 mod cursors;
 mod dates;
 mod index;
 mod latest;
+mod marks;
 mod matrix;
 mod periods;
 mod positions;
@@ -44,9 +47,13 @@ use tallyport_protocol::{CooperativeId, Entry, Series};
 use tokio::sync::Mutex as Turn;
 
 pub(crate) use self::search::Scope;
+use self::{
+    account::Trail, backwards::Link, index::Index, latest::Counting, sources::Sources, turns::Turns,
+};
 pub use self::{
     balances::{Balances, ListedAccount},
     cursors::{CURSOR_STEP, cursor_of},
+    marks::Mark,
     matrix::MatrixRow,
     periods::{Period, PeriodStatement, check_opened},
     positions::{Flow, Positions},
@@ -54,7 +61,6 @@ pub use self::{
     sources::Copies,
     walk::Walk,
 };
-use self::{index::Index, latest::Counting, sources::Sources, turns::Turns};
 use crate::{Client, Error, Statement, clock::Moment};
 
 /// A page that has taken this long ends where it has got to.
@@ -69,23 +75,64 @@ pub struct Selection {
     pub after: u64,
     /// Only those whose block's time is in this range.
     pub dates_ms: Range<u64>,
+    /// Only those up to this number.
+    pub until: u64,
+    /// Only those that have this.
+    pub mark: Option<Mark>,
+    /// Which come first.
+    pub order: Order,
+}
+
+/// The order of a statement's entries, by their numbers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub enum Order {
+    /// Ascending.
+    #[default]
+    OldestFirst,
+    /// Descending.
+    NewestFirst,
 }
 
 impl Default for Selection {
     fn default() -> Self {
-        Self { member: None, after: 0, dates_ms: 0..u64::MAX }
+        Self {
+            member: None,
+            after: 0,
+            dates_ms: 0..u64::MAX,
+            until: u64::MAX,
+            mark: None,
+            order: Order::OldestFirst,
+        }
+    }
+}
+
+impl Selection {
+    /// Whether an entry between its cursors and its dates is selected.
+    fn has(&self, entry: &Entry) -> bool {
+        self.member.is_none_or(|it| it == entry.account.member)
+            && self.mark.as_ref().is_none_or(|it| it.is_on(entry))
+    }
+
+    /// Leaves only what follows one of its pages.
+    pub fn advance(&mut self, page: &Page) {
+        match self.order {
+            Order::OldestFirst => self.after = page.next,
+            Order::NewestFirst => self.until = page.next,
+        }
     }
 }
 
 /// Every selected entry up to a cursor. It may be short, or empty, and still not be the last.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Page {
-    /// In the order of their numbers.
+    /// In the selection's order.
     pub entries: Vec<Entry>,
-    /// That cursor, which is the [`Selection::after`] of the next page.
+    /// That cursor, which is the next page's [`Selection::after`], or its `until` if the newest come first.
     pub next: u64,
-    /// The number of the cooperative's latest entry, or 0.
+    /// The number of the cooperative's latest entry, or 0, but at most [`Selection::until`].
     pub latest: u64,
+    /// If the newest come first, the cursor at which the statement ends.
+    pub floor: Option<u64>,
     /// The block as of which that was the latest.
     pub height: u64,
 }
@@ -93,8 +140,17 @@ pub struct Page {
 impl Page {
     /// Whether there may be more selected entries already.
     pub fn has_more(&self) -> bool {
-        self.next < self.latest
+        self.floor.map_or(self.next < self.latest, |floor| self.next > floor)
     }
+}
+
+/// Where a statement begins that leaves out what has been pruned.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Horizon {
+    /// It has nothing up to this number.
+    pub after: u64,
+    /// The date of the oldest entry that is kept. If none is, the date at which the retention begins.
+    pub time_ms: u64,
 }
 
 /// A reader of one cooperative's statements. It remembers its searches, so keep it between pages,
@@ -143,15 +199,45 @@ impl<C: Copies> Statements<C> {
     /// Fails with [`Error::TooOld`] if the next one is, or may be, beyond the network's retention.
     pub async fn page(&self, selection: &Selection, limit: usize) -> Result<Page, Error> {
         let count = self.client.statement(self.series, u64::MAX).await?;
-        let (next, latest, height) = (selection.after, count.latest, count.height);
-        self.sources.note_latest(latest);
-        let page = Page { entries: Vec::new(), next, latest, height };
+        let (latest, height) = (count.latest.min(selection.until), count.height);
+        self.sources.note_latest(count.latest);
+        let (start, floor) = match selection.order {
+            Order::OldestFirst => (selection.after, None),
+            Order::NewestFirst => (latest, Some(selection.after)),
+        };
+        let page = Page { entries: Vec::new(), next: start, latest, floor, height };
         let mut draft = Draft { page, limit, deadline: self.sources.now() + PAGE_TIME };
         match self.fill(&mut draft, selection, &count).await {
-            Err(error) if draft.page.next == selection.after => Err(error),
+            Err(error) if draft.page.next == start => Err(error),
             // The next page meets the error again, if it lasts.
             Ok(()) | Err(_) => Ok(draft.page),
         }
+    }
+
+    /// The same, but it passes over what has been pruned, and then says where the rest begins.
+    pub async fn page_of_kept(
+        &self,
+        selection: &Selection,
+        limit: usize,
+    ) -> Result<(Page, Option<Horizon>), Error> {
+        let mut kept = selection.clone();
+        let page = loop {
+            match self.page(&kept, limit).await {
+                Err(Error::TooOld { resume_after, .. }) if resume_after > kept.after => {
+                    kept.after = resume_after;
+                }
+                page => break page?,
+            }
+        };
+        if kept.after == selection.after {
+            return Ok((page, None));
+        }
+        let count = self.client.statement(self.series, u64::MAX).await?;
+        let time_ms = match kept.after < count.latest {
+            true => self.sources.entry(kept.after + 1).await?.time_ms,
+            false => self.retained_ms(self.client.furthest_ms(self.sources.shard, &count).await?),
+        };
+        Ok((page, Some(Horizon { after: kept.after, time_ms })))
     }
 
     /// The cursors between which the entries after `after` have these dates, in order, as of the same block as a page.
@@ -197,54 +283,110 @@ impl<C: Copies> Statements<C> {
         selection: &Selection,
         count: &Statement,
     ) -> Result<(), Error> {
-        let (after, latest) = (draft.page.next, draft.page.latest);
+        let (&Selection { after, order, .. }, latest) = (selection, draft.page.latest);
         let stretches = self.stretches_as_of(count, after, &selection.dates_ms).await?;
-        let mut trail = match selection.member.filter(|_| !stretches.is_empty()) {
+        let mut stretches =
+            Vec::from_iter(stretches.iter().map(|it| it.after..it.until.min(latest)));
+        stretches.retain(|it| !it.is_empty());
+        let last = match selection.member.filter(|_| !stretches.is_empty()) {
             // The client has seen the block of `latest`, so this balance is no older.
             Some(member) => {
                 let account = self.client.balance(self.account(member)).await?.account;
-                Some(account::Trail::new(member, account.last_entry.number()))
+                Some((member, account.last_entry.number()))
             }
             None => None,
         };
-        for stretch in stretches {
-            draft.page.next = stretch.after;
-            while draft.page.next < stretch.until {
-                let (after, room) = (draft.page.next, draft.limit - draft.page.entries.len());
-                let step = match &mut trail {
-                    Some(trail) => trail.step(&self.sources, after, stretch.until, room).await?,
-                    None => self.step(after, stretch.until, room).await?,
-                };
-                if !draft.take(step) || self.sources.now() >= draft.deadline {
+        let mut way = match (order, last) {
+            (Order::OldestFirst, None) => Way::Forward,
+            (Order::OldestFirst, Some((member, last))) => Way::Trail(Trail::new(member, last)),
+            (Order::NewestFirst, None) => Way::Back,
+            (Order::NewestFirst, Some((member, last))) => Way::Links(Link::new(member, last)),
+        };
+        if order == Order::NewestFirst {
+            stretches.reverse();
+        }
+        for mut left in stretches {
+            draft.page.next = *order.front(&mut left);
+            while !left.is_empty() {
+                let room = draft.limit - draft.page.entries.len();
+                let mut step = self.step(&mut way, selection, left.clone(), room).await?;
+                step.entries.retain(|entry| selection.has(entry));
+                *order.front(&mut left) = step.reached;
+                if !draft.take(step, order) || self.sources.now() >= draft.deadline {
                     return Ok(());
                 }
             }
         }
-        draft.page.next = after.max(latest);
+        draft.page.next = draft.page.floor.unwrap_or(after.max(latest));
         Ok(())
     }
 
-    async fn step(&self, after: u64, until: u64, room: usize) -> Result<Step, Error> {
-        let until = until.min(after.saturating_add(room.max(1) as u64));
-        let entries = self.sources.consecutive(after, until).await?;
-        Ok(Step { reached: after + entries.len() as u64, entries })
+    /// Goes on through some cursors. The step may have entries that are not selected.
+    async fn step(
+        &self,
+        way: &mut Way,
+        Selection { mark, order, .. }: &Selection,
+        cursors: Range<u64>,
+        room: usize,
+    ) -> Result<Step, Error> {
+        if let Some(mark) = mark
+            && let Some(step) = self
+                .sources
+                .copies
+                .marked(mark, cursors.clone(), *order, room.saturating_add(1))
+                .await
+        {
+            return Ok(step);
+        }
+        let Range { start: after, end: until } = cursors;
+        // Few entries have a mark, so many more are read than the page has room for.
+        let room = if mark.is_some() { sources::RUN_ENTRIES as usize } else { room };
+        match way {
+            Way::Forward => {
+                let until = until.min(after.saturating_add(room.max(1) as u64));
+                let entries = self.sources.consecutive(after, until).await?;
+                Ok(Step { reached: after + entries.len() as u64, entries })
+            }
+            Way::Trail(trail) => trail.step(&self.sources, after, until, room).await,
+            Way::Back => self.step_back(cursors, room).await,
+            Way::Links(link) => self.follow(link, cursors).await,
+        }
     }
 }
 
-/// Every selected entry from a cursor up to the one `reached`.
-struct Step {
-    entries: Vec<Entry>,
-    reached: u64,
+/// How a page finds its next entries where no index has them.
+enum Way {
+    Forward,
+    Trail(Trail),
+    Back,
+    Links(Link),
+}
+
+/// A part of a statement.
+#[derive(Debug, PartialEq, Eq)]
+pub struct Step {
+    /// Every selected entry on the way from one cursor to the next, in the order in which they were passed.
+    pub entries: Vec<Entry>,
+    /// That next cursor.
+    pub reached: u64,
+}
+
+impl Order {
+    /// The end of some cursors from which they are read.
+    fn front(self, cursors: &mut Range<u64>) -> &mut u64 {
+        if self == Self::OldestFirst { &mut cursors.start } else { &mut cursors.end }
+    }
 }
 
 impl Draft {
     /// Adds as many entries as fit, and returns whether all did.
-    fn take(&mut self, Step { mut entries, reached }: Step) -> bool {
+    fn take(&mut self, Step { mut entries, reached }: Step, order: Order) -> bool {
         let room = self.limit - self.page.entries.len();
         let left_over = entries.get(room).map(|entry| entry.number);
         entries.truncate(room);
         self.page.entries.append(&mut entries);
-        self.page.next = left_over.map_or(reached, |number| number - 1);
+        let before = |number| number - u64::from(order == Order::OldestFirst);
+        self.page.next = left_over.map_or(reached, before);
         left_over.is_none()
     }
 }

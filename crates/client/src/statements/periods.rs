@@ -124,11 +124,8 @@ impl<C: Copies> Statements<C> {
         after: u64,
         limit: usize,
     ) -> Result<Page, Error> {
-        let (after, latest) = (after.max(period.after), period.until);
-        let selection = Selection { member, after, ..Selection::default() };
-        let Page { mut entries, next, height, .. } = self.page(&selection, limit).await?;
-        entries.retain(|entry| entry.number <= latest);
-        Ok(Page { entries, next: next.min(latest).max(after), latest, height })
+        let (after, until) = (after.max(period.after), period.until);
+        self.page(&Selection { member, after, until, ..Selection::default() }, limit).await
     }
 
     /// A member's balance at the cursor of a [period](Self::period), or `None` if there is no such account now.

@@ -1,6 +1,7 @@
 //! Where a statement's entries come from: the caller's copies, or else the network.
 
 use std::{
+    ops::Range,
     sync::{Mutex, MutexGuard},
     time::Duration,
 };
@@ -8,7 +9,7 @@ use std::{
 use futures::future::try_join_all;
 use tallyport_protocol::{Entry, REPLICAS, ReplicaId, Series, ShardId, wire::MAX_EXTRACTS};
 
-use super::{Shelf, turns::Turns};
+use super::{Mark, Order, Shelf, Step, turns::Turns};
 use crate::{Client, Error, Ration, clock::Moment};
 
 /// How many single entries are remembered from earlier searches. They take about 4 MB.
@@ -48,6 +49,18 @@ pub trait Copies: Sync {
         after: u64,
         limit: usize,
     ) -> impl Future<Output = Vec<Entry>> + Send;
+
+    /// A step in this order through the entries between two cursors, which has every one that has a mark, and
+    /// perhaps others, but at most `limit`. It is `None` unless an index can vouch for at least the first of them.
+    fn marked(
+        &self,
+        _mark: &Mark,
+        _cursors: Range<u64>,
+        _order: Order,
+        _limit: usize,
+    ) -> impl Future<Output = Option<Step>> + Send {
+        async { None }
+    }
 }
 
 impl Copies for () {
@@ -64,7 +77,7 @@ pub(super) struct Sources<C> {
     client: Client,
     series: Series,
     pub shard: ShardId,
-    copies: C,
+    pub copies: C,
     memory: Mutex<Memory>,
     reading: Ration,
     remembering: Turns,
@@ -160,7 +173,8 @@ impl<C: Copies> Sources<C> {
         Ok(try_join_all(runs).await?.into_iter().flatten().collect())
     }
 
-    async fn all(&self, after: u64, until: u64) -> Result<Vec<Entry>, Error> {
+    /// All the entries between two cursors.
+    pub async fn all(&self, after: u64, until: u64) -> Result<Vec<Entry>, Error> {
         let mut entries = self.consecutive(after, until).await?;
         while let Some(reached) = entries.last().map(|it| it.number).filter(|&it| it < until) {
             entries.extend(self.consecutive(reached, until).await?);

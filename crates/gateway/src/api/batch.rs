@@ -88,7 +88,7 @@ struct KeyedTransfer {
     credits: Vec<Leg>,
     #[schema(max_length = 140)]
     reference: Option<String>,
-    #[schema(max_length = 35)]
+    #[schema(max_length = 36)]
     end_to_end: Option<String>,
     #[serde(default)]
     full_vote: bool,

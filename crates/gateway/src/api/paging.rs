@@ -5,14 +5,17 @@
 //!
 //! A statement with `before_ms`, or with the balances of a period that is not over, must also have all that
 //! the shard had committed by then, which takes a pulse. A page that is not the last does not wait for one.
-//! Its `next_page` has `until=now`, so the pulse is taken once, by the next page.
+//! Its `next_page` has `until=now`, so the pulse is taken once, by the next page. So is a search that has found nothing.
+//!
+//! With the newest entry first, the first page fixes the end, and `next_page` lowers `until`.
 
 use std::{fmt, time::Duration};
 
 use axum::Json;
+use percent_encoding::{NON_ALPHANUMERIC, utf8_percent_encode};
 use serde::{Deserialize, Serialize};
-use tallyport_client::{Page, Period, Selection};
-use tallyport_protocol::AccountId;
+use tallyport_client::{self as client, Horizon, Mark, Page, Period, Selection};
+use tallyport_protocol::{AccountId, RequestName};
 use tokio::time::timeout;
 use utoipa::{IntoParams, ToSchema};
 
@@ -56,14 +59,31 @@ pub struct Paging {
     balances: bool,
 }
 
-/// It is the last parameter, since generated clients may take them by position.
+/// These are the last parameters, since generated clients may take them by position.
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
-pub struct Ending {
+pub struct Search {
     /// The cursor to end at, or `now` for the latest. `next_page` sets it. Without it, the statement goes on
     /// for as long as entries come faster than its pages.
     #[param(value_type = Option<String>, pattern = "^(now|[0-9]+)$", nullable = false)]
     until: Option<End>,
+    /// Only the entries with this end-to-end id: those of a payment, and of its returns. A UUID is found with or
+    /// without its hyphens, in either case.
+    #[param(min_length = 1, max_length = 36, nullable = false)]
+    end_to_end: Option<String>,
+    /// Only the entries that pay back this transfer, by its id, its name or its alias.
+    #[param(value_type = Option<String>, nullable = false)]
+    return_of: Option<RequestName>,
+    /// Which entries come first. The default is `oldest`.
+    #[param(inline, nullable = false)]
+    order: Option<Order>,
+}
+
+#[derive(Clone, Copy, PartialEq, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+enum Order {
+    Oldest,
+    Newest,
 }
 
 /// Every selected entry up to the cursor `next`, in order.
@@ -72,7 +92,7 @@ pub struct Statement {
     data: Vec<Entry>,
     /// Whether the statement goes on. A page may be short, or empty, and still not be the last.
     has_more: bool,
-    /// The `after` of the next page, now or whenever there is more.
+    /// The `after` of the next page, now or whenever there is more. With `order=newest` it is its `until`.
     next: u64,
     /// With `has_more`: the path and query of the next page. Those pages end, however fast entries come.
     #[serde(skip_serializing_if = "Option::is_none")]
@@ -92,6 +112,11 @@ pub struct Statement {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     is_final: Option<bool>,
+    /// With `end_to_end`, `return_of` or `order=newest`, but neither `after` nor `from_ms`: entries before this time
+    /// could not be searched. They have been pruned, or are an earlier network's. Any of the pages may have it.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    known_since_ms: Option<u64>,
 }
 
 #[derive(Clone, Copy, Deserialize)]
@@ -107,7 +132,7 @@ enum End {
 /// does not exist is a 404.
 #[utoipa::path(
     get, path = "/v1/accounts/{account}/statement", tag = "entries",
-    params(("account" = AccountNumber, Path), Paging, Seen, Fields, Ending),
+    params(("account" = AccountNumber, Path), Paging, Seen, Fields, Search),
     responses((status = 200, body = Statement, description = "A page.")),
 )]
 pub async fn get_statement(
@@ -115,34 +140,34 @@ pub async fn get_statement(
     Path(AccountNumber(account)): Path<AccountNumber>,
     Query(paging): Query<Paging>,
     Query(fields): Query<Fields>,
-    Query(Ending { until }): Query<Ending>,
+    Query(search): Query<Search>,
     _: Fresh,
 ) -> Answer<Json<Statement>> {
-    show(&gateway, Some(account), paging, until, fields).await
+    show(&gateway, Some(account), paging, search, fields).await
 }
 
 /// Page through the cooperative's statement
 ///
 /// It has the entries of all of the cooperative's accounts.
 #[utoipa::path(
-    get, path = "/v1/statement", tag = "entries", params(Paging, Seen, Fields, Ending),
+    get, path = "/v1/statement", tag = "entries", params(Paging, Seen, Fields, Search),
     responses((status = 200, body = Statement, description = "A page.")),
 )]
 pub async fn get_cooperative_statement(
     gateway: Shared,
     Query(paging): Query<Paging>,
     Query(fields): Query<Fields>,
-    Query(Ending { until }): Query<Ending>,
+    Query(search): Query<Search>,
     _: Fresh,
 ) -> Answer<Json<Statement>> {
-    show(&gateway, None, paging, until, fields).await
+    show(&gateway, None, paging, search, fields).await
 }
 
 async fn show(
     gateway: &Gateway,
     account: Option<AccountId>,
     paging: Paging,
-    until: Option<End>,
+    search: Search,
     fields: Fields,
 ) -> Answer<Json<Statement>> {
     let Paging { after, limit, from_ms, before_ms, balances } = paging;
@@ -150,18 +175,35 @@ async fn show(
         return Err(Kind::InvalidRequest.because(format!("limit is 1 to {MAX_LIMIT}")));
     };
     let asked = statements::Period { after, from_ms, before_ms, balances };
+    let (mark, is_newest) = (search.mark(gateway)?, search.order == Some(Order::Newest));
+    if balances && (mark.is_some() || is_newest) {
+        let why = "balances cannot go with end_to_end, return_of or order=newest";
+        return Err(Kind::InvalidRequest.because(why));
+    }
     let selection = select(gateway, account, asked).await?;
-    let until = match until {
+    let until = match search.until {
         Some(End::Now) => Some(present_number(gateway).await?),
+        None if is_newest && before_ms.is_some() => Some(present_number(gateway).await?),
         Some(End::Cursor(cursor)) => Some(check_cursor(gateway, cursor).await?),
         None => None,
     };
-    let read = || read(gateway, &selection, until, balances, limit);
-    let (mut page, mut period) = read().await?;
-    let mut lacks_pulse = until.is_none() && period.map_or(before_ms.is_some(), |it| !it.is_over);
-    if lacks_pulse && !page.has_more() {
+    let order = if is_newest { client::Order::NewestFirst } else { client::Order::OldestFirst };
+    let selection = Selection { until: until.unwrap_or(u64::MAX), mark, order, ..selection };
+    let is_search = selection.mark.is_some();
+    let kind = match (after, from_ms) {
+        _ if balances => Reading::Period,
+        (None, None) if is_search || is_newest => Reading::Kept,
+        _ => Reading::Whole,
+    };
+    let read = || read(gateway, &selection, kind, limit);
+    let (mut page, mut period, mut horizon) = read().await?;
+    // A search that finds nothing must also have ruled out all that was committed before the call.
+    let may_deny = is_search && page.entries.is_empty();
+    let mut lacks_pulse =
+        until.is_none() && period.map_or(before_ms.is_some() || may_deny, |it| !it.is_over);
+    if lacks_pulse && (is_newest || !page.has_more()) {
         gateway.client().pulse_in_time(gateway.dispatcher.cooperative).await?;
-        ((page, period), lacks_pulse) = (read().await?, false);
+        ((page, period, horizon), lacks_pulse) = (read().await?, false);
     }
     if let Some(account) = account.filter(|_| page.entries.is_empty()) {
         accounts::read(gateway, account).await?;
@@ -170,10 +212,12 @@ async fn show(
     let (has_more, next) = (page.has_more(), cursor_at(gateway, page.next).await?);
     let next_page = match has_more {
         false => None,
-        true if lacks_pulse => Some(End::Now),
-        true => Some(End::Cursor(cursor_at(gateway, page.latest).await?)),
+        true if is_newest => Some((after, End::Cursor(next))),
+        true if lacks_pulse => Some((Some(next), End::Now)),
+        true => Some((Some(next), End::Cursor(cursor_at(gateway, page.latest).await?))),
     };
-    let next_page = next_page.map(|end| paging.address(account, fields, next, end));
+    let next_page = next_page
+        .map(|(after, until)| Paging { after, ..paging }.address(account, fields, &search, until));
     let balance = async |cursor: Option<u64>| match cursor {
         Some(cursor) => balance_at(gateway, account, cursor).await.map(Some),
         None => Ok(None),
@@ -181,7 +225,10 @@ async fn show(
     let (begun, ended) =
         (period.filter(|it| selection.after <= it.after), period.filter(|_| !has_more));
     let network = gateway.client().network();
+    let manifest = network.manifest();
+    let inherited_ms = manifest.opened_ms.filter(|_| manifest.successor && kind == Reading::Kept);
     Ok(Json(Statement {
+        known_since_ms: horizon.map(|it| it.time_ms).max(inherited_ms),
         opening_balance: balance(begun.map(|it| it.after)).await?,
         closing_balance: balance(ended.map(|it| it.until)).await?,
         is_final: ended.map(|it| it.is_over),
@@ -193,52 +240,86 @@ async fn show(
     }))
 }
 
-/// A page whose `latest` is the statement's end, and its period if `balances` are wanted.
+/// What a page is a part of.
+#[derive(Clone, Copy, PartialEq)]
+enum Reading {
+    /// All selected entries.
+    Whole,
+    /// Those that have not been pruned.
+    Kept,
+    /// A period between its balances.
+    Period,
+}
+
+/// A page whose `latest` is the statement's end, and its period or its horizon.
 async fn read(
     gateway: &Gateway,
     selection: &Selection,
-    until: Option<u64>,
-    balances: bool,
+    kind: Reading,
     limit: usize,
-) -> Answer<(Page, Option<Period>)> {
+) -> Answer<(Page, Option<Period>, Option<Horizon>)> {
     let statements = &gateway.known().entries.statements;
-    if !balances {
-        let mut page = in_time(statements.page(selection, limit)).await?;
-        if let Some(until) = until {
-            page.entries.retain(|entry| entry.number <= until);
-            (page.next, page.latest) = (page.next.min(until).max(selection.after), until);
+    match kind {
+        Reading::Whole => Ok((in_time(statements.page(selection, limit)).await?, None, None)),
+        Reading::Kept => {
+            let (page, horizon) = in_time(statements.page_of_kept(selection, limit)).await?;
+            Ok((page, None, horizon))
         }
-        return Ok((page, None));
+        Reading::Period => {
+            let &Selection { member, after, until, .. } = selection;
+            let mut period = statements.period_as_seen(&selection.dates_ms).await?;
+            if until < period.until {
+                period = Period { after: period.after.min(until), until, is_over: false, ..period };
+            }
+            let page = in_time(statements.page_of(period, member, after, limit)).await?;
+            Ok((page, Some(period), None))
+        }
     }
-    let mut period = statements.period_as_seen(&selection.dates_ms).await?;
-    if let Some(until) = until.filter(|&it| it < period.until) {
-        period = Period { after: period.after.min(until), until, is_over: false, ..period };
-    }
-    let page =
-        in_time(statements.page_of(period, selection.member, selection.after, limit)).await?;
-    Ok((page, Some(period)))
 }
 
-async fn in_time(
-    page: impl Future<Output = Result<Page, tallyport_client::Error>>,
-) -> Answer<Page> {
+async fn in_time<T>(page: impl Future<Output = Result<T, client::Error>>) -> Answer<T> {
     let page = timeout(PAGE_TIMEOUT, page).await;
     Ok(page.map_err(|_| Kind::Unavailable.because("the entries are still being fetched"))??)
 }
 
+impl Search {
+    fn mark(&self, gateway: &Gateway) -> Answer<Option<Mark>> {
+        let refuse = |why| Kind::InvalidRequest.because(why);
+        match (&self.end_to_end, self.return_of) {
+            (None, name) => Ok(name.map(|it| Mark::return_of(it, gateway.dispatcher.cooperative))),
+            (Some(id), None) => Mark::end_to_end(id)
+                .map(Some)
+                .ok_or_else(|| refuse("end_to_end has 1 to 35 characters, or is a UUID")),
+            (Some(_), Some(_)) => Err(refuse("give end_to_end or return_of, and not both")),
+        }
+    }
+}
+
 impl Paging {
-    /// That of the same statement between these cursors.
-    fn address(self, account: Option<AccountId>, fields: Fields, after: u64, until: End) -> String {
+    /// That of the same statement, from this page's `after` to another end.
+    fn address(
+        self,
+        account: Option<AccountId>,
+        fields: Fields,
+        search: &Search,
+        until: End,
+    ) -> String {
         let owner = account.map(|it| format!("/accounts/{it}")).unwrap_or_default();
-        let options = [
-            self.limit.map(|it| format!("&limit={it}")),
-            self.from_ms.map(|it| format!("&from_ms={it}")),
-            self.before_ms.map(|it| format!("&before_ms={it}")),
-            self.balances.then(|| "&balances=true".to_owned()),
-            fields.names.then(|| "&names=true".to_owned()),
+        let id = search.end_to_end.as_deref().map(|it| utf8_percent_encode(it, NON_ALPHANUMERIC));
+        let parameters = [
+            self.after.map(|it| format!("after={it}")),
+            Some(format!("until={until}")),
+            self.limit.map(|it| format!("limit={it}")),
+            self.from_ms.map(|it| format!("from_ms={it}")),
+            self.before_ms.map(|it| format!("before_ms={it}")),
+            self.balances.then(|| "balances=true".to_owned()),
+            fields.names.then(|| "names=true".to_owned()),
+            id.map(|it| format!("end_to_end={it}")),
+            search.return_of.map(|it| format!("return_of={it}")),
+            (search.order == Some(Order::Newest)).then(|| "order=newest".to_owned()),
         ];
-        let options = String::from_iter(options.into_iter().flatten());
-        format!("/v1{owner}/statement?after={after}&until={until}{options}")
+        let query = Vec::from_iter(parameters.into_iter().flatten()).join("&");
+        format!("/v1{owner}/statement?{query}")
     }
 }
 

@@ -49,7 +49,7 @@ pub struct NewReservation {
     #[schema(max_length = 140)]
     reference: Option<String>,
     /// As for a transfer. The entries of an acceptance show it.
-    #[schema(max_length = 35)]
+    #[schema(max_length = 36)]
     end_to_end: Option<String>,
     /// As for a transfer.
     #[serde(default)]

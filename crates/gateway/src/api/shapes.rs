@@ -61,7 +61,8 @@ pub struct NewTransfer {
     #[schema(max_length = 140)]
     pub reference: Option<String>,
     /// The payer's own id for the payment, which every entry of it shows. It need not be unique.
-    #[schema(max_length = 35)]
+    /// It has at most 35 characters, or is a UUID.
+    #[schema(max_length = 36)]
     pub end_to_end: Option<String>,
     /// Whether to ask every shard before committing. That is slower. Without it, a transfer that is
     /// sent in the first 1.5 s of the outage of a payee's shard stays in flight until that ends.

@@ -150,7 +150,7 @@ impl Contents {
         fields: Fields,
     ) -> Answer<Self> {
         let (balances, statements) = (period.balances, &gateway.known().entries.statements);
-        let Selection { member, after, dates_ms } = select(gateway, account, period).await?;
+        let Selection { member, after, dates_ms, .. } = select(gateway, account, period).await?;
         let (mut head, mut foot) = (fields.heading(), String::new());
         let stretches = if balances {
             let period = statements.period(&dates_ms).await?;
@@ -209,7 +209,12 @@ pub async fn select(
     let dates_ms = dates_ms(period.from_ms, period.before_ms)?;
     check_opened(gateway.client().network(), &dates_ms)?;
     let after = check_cursor(gateway, period.after.unwrap_or(0)).await?;
-    Ok(Selection { member: account.map(|account| account.member), after, dates_ms })
+    Ok(Selection {
+        member: account.map(|account| account.member),
+        after,
+        dates_ms,
+        ..Selection::default()
+    })
 }
 
 fn to_csv(network: &Network, entries: Vec<protocol::Entry>, fields: Fields) -> Answer<Vec<u8>> {

@@ -3,6 +3,10 @@
 //! Nothing here is ever the only copy, so no write is synced. A store that cannot be opened, or is
 //! another's or of another format, is deleted, and an entry that cannot be read counts as not kept. While the disk is full
 //! the store may be closed, and then only the memory has any.
+//!
+//! The disk's entries are indexed by account, and by their [marks](Mark). An account's links show whether the first index
+//! has left an entry out, but nothing shows that of the second. So it shares a table with the list of what the disk holds,
+//! and no crash can keep the one without the other.
 
 use std::{
     collections::VecDeque,
@@ -16,7 +20,7 @@ use fjall::Snapshot;
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
 use rangemap::RangeSet;
-use tallyport_client::Copies;
+use tallyport_client::{Copies, Mark, Order, Step};
 use tallyport_protocol::{CooperativeId, Digest, Entry};
 
 use crate::{
@@ -27,8 +31,8 @@ use crate::{
 /// How many of the follower's entries stay in memory. They take about 2 MB.
 pub const RECENT_ENTRIES: usize = 8_192;
 
-/// The format in which the cache encodes entries. Those of format 2 had no booked date, and are fetched again.
-const FORMAT: u32 = 3;
+/// The format in which the cache encodes entries. Earlier ones had no index of marks, and are fetched again.
+const FORMAT: u32 = 4;
 
 /// How many stay while the disk has none of them. The copier would otherwise fetch them again.
 const UNSAVED_ENTRIES: usize = 65_536;
@@ -40,7 +44,7 @@ const WRITE_ENTRIES: usize = 256;
 /// The network or their shard's last resume, and the cooperative whose entries these are.
 pub type Owner = (Digest, CooperativeId);
 
-/// The one key of [`Disk::contents`].
+/// The one key of [`Disk::contents`]. Those of [`Disk::marks`] are longer.
 const CONTENTS: &str = "contents";
 
 /// The format of the entries, their owner, and [`Disk::held`] as a list. Format 1 had only the last two, which never decode as this.
@@ -69,6 +73,8 @@ struct Disk {
     entries: Table<Entry>,
     /// Numbers, by member and then by number.
     accounts: Table<u64>,
+    /// Numbers, by the hash of a mark and then by number. It is the same table as `contents`.
+    marks: Table<u64>,
     contents: Table<Contents>,
     /// The cursors between which every entry is here.
     held: Mutex<RangeSet<u64>>,
@@ -157,6 +163,9 @@ impl Cache {
                 disk.entries.put(transaction, entry.number.to_be_bytes(), entry);
                 let place = place(entry.account.member, entry.number);
                 disk.accounts.put(transaction, place, &entry.number);
+                for place in marked_places(entry) {
+                    disk.marks.put(transaction, place, &entry.number);
+                }
             }
             Ok(())
         })
@@ -178,6 +187,7 @@ impl Cache {
                 for entry in entries.collect::<Result<Vec<_>, _>>()? {
                     disk.entries.remove(transaction, entry.number.to_be_bytes());
                     disk.accounts.remove(transaction, place(entry.account.member, entry.number));
+                    marked_places(&entry).for_each(|place| disk.marks.remove(transaction, place));
                 }
                 Ok(())
             };
@@ -202,11 +212,11 @@ impl Cache {
         Ok(())
     }
 
-    async fn read(
+    async fn read<T: Default + Send + 'static>(
         &self,
-        question: impl FnOnce(&Disk, &Snapshot) -> Result<Vec<Entry>, Error> + Send + 'static,
-    ) -> Vec<Entry> {
-        let Ok(open) = self.0.disk.get() else { return Vec::new() };
+        question: impl FnOnce(&Disk, &Snapshot) -> Result<T, Error> + Send + 'static,
+    ) -> T {
+        let Ok(open) = self.0.disk.get() else { return T::default() };
         let disk = open.clone();
         let entries = open.store.read(move |view| question(&disk, view)).await;
         entries
@@ -239,6 +249,17 @@ impl Copies for Cache {
             entries.filter_map(Result::transpose).collect()
         };
         [self.read(read).await, recent].concat()
+    }
+
+    async fn marked(
+        &self,
+        mark: &Mark,
+        cursors: Range<u64>,
+        order: Order,
+        limit: usize,
+    ) -> Option<Step> {
+        let hash = hash(mark);
+        self.read(move |disk, view| disk.marked(view, hash, cursors, order, limit)).await
     }
 }
 
@@ -281,11 +302,41 @@ impl Disk {
         Ok(Self {
             entries: store.table("entries")?,
             accounts: store.table("accounts")?,
+            marks: store.table("contents")?,
             contents,
             held: Mutex::new(held.into_iter().collect()),
             store,
             owner,
         })
+    }
+
+    /// It goes by what this very view holds, which the copier may have changed since.
+    fn marked(
+        &self,
+        view: &Snapshot,
+        hash: u64,
+        cursors: Range<u64>,
+        order: Order,
+        limit: usize,
+    ) -> Result<Option<Step>, Error> {
+        let is_forward = order == Order::OldestFirst;
+        let first = if is_forward { cursors.start } else { cursors.end - 1 };
+        let held = self.contents.get(view, CONTENTS)?.map(|(.., held)| held).unwrap_or_default();
+        let Some(run) = held.iter().find(|run| run.contains(&first)) else { return Ok(None) };
+        let (after, until) = (run.start.max(cursors.start), run.end.min(cursors.end));
+        let numbers = self.marks.range(view, place(hash, after + 1)..=place(hash, until));
+        let numbers: Vec<u64> = match order {
+            Order::OldestFirst => numbers.take(limit).collect::<Result<_, _>>()?,
+            Order::NewestFirst => numbers.rev().take(limit).collect::<Result<_, _>>()?,
+        };
+        let reached = match numbers.last().filter(|_| numbers.len() == limit) {
+            Some(last) => last - u64::from(!is_forward),
+            None if is_forward => until,
+            None => after,
+        };
+        let entries = numbers.iter().map(|number| self.entries.get(view, number.to_be_bytes()));
+        let entries: Option<Vec<Entry>> = entries.collect::<Result<_, _>>()?;
+        Ok(entries.map(|entries| Step { entries, reached }))
     }
 }
 
@@ -294,9 +345,23 @@ fn numbers(after: u64, until: u64) -> Range<[u8; 8]> {
     (after + 1).to_be_bytes()..(until + 1).to_be_bytes()
 }
 
-fn place(member: u64, number: u64) -> [u8; 16] {
+/// Two marks may have one hash, so the reader checks each entry that it is given.
+fn hash(mark: &Mark) -> u64 {
+    let bytes = match mark {
+        Mark::EndToEnd(id) => id.as_bytes(),
+        Mark::ReturnOf(alias) => &alias.0,
+    };
+    u64::from_be_bytes(*blake3::hash(bytes).as_bytes().first_chunk().expect("it has 32 bytes"))
+}
+
+fn marked_places(entry: &Entry) -> impl Iterator<Item = [u8; 16]> {
+    Mark::all_of(entry).map(|mark| place(hash(&mark), entry.number))
+}
+
+/// An entry's key in an index, under a member or a mark's hash.
+fn place(subject: u64, number: u64) -> [u8; 16] {
     let mut key = [0; 16];
-    key[..8].copy_from_slice(&member.to_be_bytes());
+    key[..8].copy_from_slice(&subject.to_be_bytes());
     key[8..].copy_from_slice(&number.to_be_bytes());
     key
 }

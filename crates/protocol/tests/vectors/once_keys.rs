@@ -84,6 +84,8 @@ fn generate() -> Value {
     cases.valid("void: held", &held);
     cases.valid("a commit with a once-key", &mint.commit(crossing().with_once(PLAIN)));
     cases.valid("every part of a once-key", &mint.commit(named("x").with_once(FULLEST)));
+    let uuid = || named("3f2b8c1e-9D4A-4e6b-8a57-0c1d2e3f4a5b");
+    cases.valid("an end-to-end id that is a UUID", &mint.commit(uuid()));
     let expired = Outcome::Aborted { reason: Reason::Expired, leg: 0 };
     let withdrawal = crossing().with_once(PLAIN).withdrawal();
     cases.valid("a withdrawal that holds its key", &mint.decide(withdrawal, expired, HOME));
@@ -95,6 +97,8 @@ fn generate() -> Value {
     let twice = Once { also: Some(PLAIN.name), ..PLAIN };
     for (name, receipt) in [
         ("a once-key from before format 3", before.commit(local().with_once(PLAIN))),
+        ("a UUID's hyphens from before format 3", before.commit(uuid())),
+        ("36 characters that are no UUID", mint.commit(named(&"3f2b8c1e-".repeat(4)))),
         ("a once-key on a change of an account", mint.commit(open.with_once(PLAIN))),
         ("a once-key with one name twice", mint.commit(local().with_once(twice))),
     ] {

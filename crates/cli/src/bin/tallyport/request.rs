@@ -42,7 +42,7 @@ pub struct TransferArgs {
     /// What the payment is for
     #[arg(long, value_name = "TEXT")]
     reference: Option<String>,
-    /// Your own id for the payment, of up to 35 characters, which every payee's entry shows
+    /// Your own id for the payment, a UUID or up to 35 characters, which every payee's entry shows
     #[arg(long, value_name = "ID")]
     end_to_end: Option<String>,
     /// Ask every shard before committing, even one that has said yes in advance. It is slower, and

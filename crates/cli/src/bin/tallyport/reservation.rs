@@ -39,7 +39,7 @@ pub enum Command {
         /// What the payment is for
         #[arg(long, value_name = "TEXT")]
         reference: Option<String>,
-        /// Your own id for the payment, of up to 35 characters
+        /// Your own id for the payment, a UUID or up to 35 characters
         #[arg(long, value_name = "TEXT")]
         end_to_end: Option<String>,
         #[command(flatten)]

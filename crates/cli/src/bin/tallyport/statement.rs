@@ -8,9 +8,11 @@ use std::{num::NonZero, ops::Range, str::FromStr};
 use anyhow::Result;
 use jiff::Timestamp;
 use serde_json::{Value, json};
-use tallyport_client::{Client, Error, Page, PeriodStatement, Selection, check_opened, cursor_of};
+use tallyport_client::{
+    Client, Error, Horizon, Mark, Order, Page, PeriodStatement, Selection, check_opened, cursor_of,
+};
 use tallyport_protocol::{
-    AccountId, AccountStatus, CooperativeId, Entry, Exponent, Particulars, Side,
+    AccountId, AccountStatus, CooperativeId, Entry, Exponent, Particulars, RequestName, Side,
 };
 use tokio::time::Instant;
 
@@ -28,12 +30,25 @@ pub struct Args {
     #[arg(value_name = "COOP|ACCOUNT")]
     whose: Whose,
     /// Begin after the cooperative's entry with this number
-    #[arg(long, value_name = "N", default_value_t = 0)]
-    after: u64,
+    #[arg(long, value_name = "N")]
+    after: Option<u64>,
+    /// End with the cooperative's entry with this number
+    #[arg(long, value_name = "N")]
+    until: Option<u64>,
     #[command(flatten)]
     dates: Dates,
+    /// Only a payment with this end-to-end id, and its returns. Only a gateway has an index of those, so name
+    /// the account or the dates if there are many entries
+    #[arg(long, value_name = "ID", value_parser = parse_id, allow_hyphen_values = true)]
+    end_to_end: Option<String>,
+    /// Only the returns of the transfer with this id, name or alias
+    #[arg(long, value_name = "TRANSFER", conflicts_with = "end_to_end")]
+    return_of: Option<RequestName>,
+    /// Show the newest entry first
+    #[arg(long)]
+    newest_first: bool,
     /// Show the whole period, between its opening and closing balances
-    #[arg(long, conflicts_with = "after")]
+    #[arg(long, conflicts_with_all = ["after", "until", "end_to_end", "return_of", "newest_first"])]
     balances: bool,
     /// Show at most this many entries
     #[arg(long, value_name = "N", default_value = "1000")]
@@ -62,42 +77,85 @@ impl FromStr for Whose {
     }
 }
 
-pub async fn run(Args { whose, after, dates, balances, limit, session }: Args) -> Result<Answer> {
-    let session = Session::open(&session)?;
+fn parse_id(id: &str) -> Result<String, &'static str> {
+    Mark::end_to_end(id).map(|_| id.to_owned()).ok_or("expected 1 to 35 characters, or a UUID")
+}
+
+impl Args {
+    /// With cursors in place of numbers.
+    fn selection(&self) -> Result<Selection> {
+        let returns = self.return_of.map(|it| Mark::return_of(it, self.whose.cooperative));
+        Ok(Selection {
+            member: self.whose.member,
+            after: self.after.unwrap_or(0),
+            until: self.until.unwrap_or(u64::MAX),
+            dates_ms: self.dates.to_ms()?,
+            mark: self.end_to_end.as_deref().and_then(Mark::end_to_end).or(returns),
+            order: if self.newest_first { Order::NewestFirst } else { Order::OldestFirst },
+        })
+    }
+
+    /// Whether what has been pruned is passed over, and not refused.
+    fn takes_what_is_kept(&self) -> bool {
+        let has_start = self.after.is_some() || self.dates.from.is_some();
+        !has_start && (self.newest_first || self.end_to_end.is_some() || self.return_of.is_some())
+    }
+
+    /// The same statement between other cursors.
+    fn again(&self, session: &Session, after: Option<u64>, until: Option<u64>) -> String {
+        let Whose { cooperative, member } = self.whose;
+        let member = member.map(|it| format!(":{it}")).unwrap_or_default();
+        let flags = [
+            self.dates.from.map(|it| format!(" --from {it}")),
+            self.dates.before.map(|it| format!(" --before {it}")),
+            self.end_to_end
+                .as_ref()
+                .map(|it| format!(" --end-to-end '{}'", it.replace('\'', r"'\''"))),
+            self.return_of.map(|it| format!(" --return-of {it}")),
+            self.newest_first.then(|| " --newest-first".to_owned()),
+        ];
+        let cursors =
+            [until.map(|it| format!(" --until {it}")), after.map(|it| format!(" --after {it}"))];
+        let flags = String::from_iter(flags.into_iter().flatten());
+        session.command(&format!("statement {cooperative}{member}{flags}"))
+            + &String::from_iter(cursors.into_iter().flatten())
+    }
+}
+
+pub async fn run(args: Args) -> Result<Answer> {
+    let Args { whose, after, until, balances, limit, .. } = args;
+    let session = Session::open(&args.session)?;
     let account = AccountId { cooperative: whose.cooperative, member: whose.member.unwrap_or(0) };
     let client = session.connect_to_read(account)?;
-    let (Dates { from, before }, dates_ms) = (dates, dates.to_ms()?);
-    check_opened(session.network(), &dates_ms)?;
+    let selection = args.selection()?;
+    check_opened(session.network(), &selection.dates_ms)?;
     if balances {
-        let reading = with_balances(&session, &client, whose, &dates_ms, limit.get());
+        let reading = with_balances(&session, &client, whose, &selection.dates_ms, limit.get());
         let home = session.folder.home_of(whose.cooperative);
         let answer = session.unless_silent(&client, home, reading).await;
         return answer.or_else(|error| session.unanswered(error));
     }
-    let selection = Selection { member: whose.member, after, dates_ms };
-
-    let name = whose.member.map_or(whose.cooperative.to_string(), |_| account.to_string());
-    let flag = |(name, moment): (_, Option<_>)| Some(format!(" --{name} {}", moment?));
-    let dates = String::from_iter([("from", from), ("before", before)].into_iter().flat_map(flag));
-    let command = session.command(&format!("statement {name}{dates}"));
-    let again = |after| format!("{command} --after {after}");
     let shard = session.folder.home_of(whose.cooperative);
     let shard = shard.ok_or(Error::NoSuchCooperative(whose.cooperative))?;
     let deadline = Instant::now() + session.timeout;
     let reading = async {
         let is_fresh = period::await_pulse(&client, whose.cooperative, deadline).await.is_ok();
-        Ok((is_fresh, read(&client, whose.cooperative, selection, limit.get()).await?))
+        Ok((is_fresh, read(&client, &args, selection).await?))
     };
     let read = session.unless_silent(&client, [shard], reading).await;
-    let (is_fresh, Page { entries, next: through, latest, height }) = match read {
+    let (is_fresh, (page, horizon)) = match read {
         Ok(read) => read,
         Err(error @ Error::TooOld { resume_after, .. }) => {
             return Ok(Answer::error(Verdict::Negative, error)
                 .field("resume_after", resume_after)
-                .paragraph(format!("To see those:\n  {}", again(resume_after))));
+                .paragraph(format!(
+                    "To see those:\n  {}",
+                    args.again(&session, Some(resume_after), until)
+                )));
         }
         Err(error) => return session.unanswered(error),
     };
+    let (has_more, Page { entries, next: through, latest, height, .. }) = (page.has_more(), page);
     // Without a pulse, the account may have been opened in a later block.
     if whose.member.is_some() && entries.is_empty() && is_fresh {
         match client.balance(account).await {
@@ -114,6 +172,17 @@ pub async fn run(Args { whose, after, dates, balances, limit, session }: Args) -
         [] => "There are no such entries.".to_owned(),
         _ => to_table(&entries, client.network().exponent()),
     };
+    let manifest = session.network().manifest();
+    let inherited_ms =
+        manifest.opened_ms.filter(|_| manifest.successor && args.takes_what_is_kept());
+    let mut answer =
+        Answer::new(if is_fresh { Verdict::Success } else { Verdict::Unknown }, text, json);
+    if let Some(since_ms) = horizon.map(|it| it.time_ms).max(inherited_ms) {
+        answer = answer.field("known_since_ms", since_ms).paragraph(format!(
+            "Entries before {} are not kept in this network, so those are left out.",
+            date(since_ms)
+        ));
+    }
     if !is_fresh {
         let doubt = format!(
             "This may not be all. It goes up to entry {through} of the {latest} that cooperative {} had \
@@ -122,23 +191,26 @@ pub async fn run(Args { whose, after, dates, balances, limit, session }: Args) -
             whose.cooperative,
             session.command("status")
         );
-        return Ok(Answer::new(Verdict::Unknown, text, json)
-            .field("as_of_height", height)
-            .paragraph(doubt));
+        return Ok(answer.field("as_of_height", height).paragraph(doubt));
     }
-    let ending = if through < latest {
+    let ending = if has_more {
         format!(
             "This is not all: it ends at entry {through} of cooperative {}'s {latest}. To go on:\n  {}",
             whose.cooperative,
-            again(through)
+            match args.newest_first {
+                true => args.again(&session, after, Some(through)),
+                false => args.again(&session, Some(through), until),
+            }
         )
+    } else if until.is_some() {
+        format!("Certified complete up to cooperative {}'s entry {latest}.", whose.cooperative)
     } else {
         format!(
             "Certified complete up to cooperative {}'s latest entry, number {latest}.",
             whose.cooperative
         )
     };
-    Ok(Answer::new(Verdict::Success, text, json).paragraph(ending))
+    Ok(answer.paragraph(ending))
 }
 
 async fn with_balances(
@@ -180,16 +252,25 @@ async fn with_balances(
 /// Joins pages until they are full, or reach the latest entry. It takes and gives cursors in place of numbers.
 async fn read(
     client: &Client,
-    cooperative: CooperativeId,
+    args: &Args,
     mut selection: Selection,
-    limit: usize,
-) -> Result<Page, Error> {
-    let (statements, mut entries) = (client.statements(cooperative, ())?, Vec::new());
-    // Any answer brings the news of a resume, which the cursor is checked against.
+) -> Result<(Page, Option<Horizon>), Error> {
+    let (cooperative, limit) = (args.whose.cooperative, args.limit.get());
+    let (statements, mut entries, mut horizon) =
+        (client.statements(cooperative, ())?, Vec::new(), None);
+    // Any answer brings the news of a resume, which the cursors are checked against.
     client.statement(cooperative, u64::MAX).await?;
     selection.after = statements.number(selection.after).await?;
+    if let Some(until) = args.until {
+        selection.until = statements.number(until).await?;
+    }
     loop {
-        let mut page = statements.page(&selection, limit - entries.len()).await?;
+        let room = limit - entries.len();
+        let (mut page, met) = match args.takes_what_is_kept() {
+            true => statements.page_of_kept(&selection, room).await?,
+            false => (statements.page(&selection, room).await?, None),
+        };
+        horizon = met.or(horizon);
         entries.append(&mut page.entries);
         if entries.len() == limit || !page.has_more() {
             let latest = statements.cursor(page.latest).await?;
@@ -197,9 +278,11 @@ async fn read(
                 Some(beyond) => latest.saturating_add(beyond),
                 None => statements.cursor(page.next).await?,
             };
-            return Ok(Page { entries: with_cursors(client, entries), next, latest, ..page });
+            let floor = page.floor.map(|floor| if page.has_more() { floor } else { next });
+            let entries = with_cursors(client, entries);
+            return Ok((Page { entries, next, latest, floor, ..page }, horizon));
         }
-        selection.after = page.next;
+        selection.advance(&page);
     }
 }
 
@@ -220,12 +303,10 @@ pub fn to_table(entries: &[Entry], exponent: Exponent) -> String {
 }
 
 fn row(entry: &Entry, exponent: Exponent) -> [String; 8] {
-    let time =
-        i64::try_from(entry.time_ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
     let sign = if entry.side == Side::Credit { '+' } else { '-' };
     [
         entry.number.to_string(),
-        time.map_or_else(String::new, |time| format!("{time:.0}")),
+        date(entry.time_ms),
         entry.account.to_string(),
         format!("{sign}{}", exponent.show(entry.amount)),
         exponent.show(entry.balance),
@@ -233,6 +314,11 @@ fn row(entry: &Entry, exponent: Exponent) -> [String; 8] {
         entry.other.map_or_else(|| "-".to_owned(), |other| other.to_string()),
         what_for(&entry.memo),
     ]
+}
+
+fn date(time_ms: u64) -> String {
+    let time = i64::try_from(time_ms).ok().and_then(|ms| Timestamp::from_millisecond(ms).ok());
+    time.map_or_else(String::new, |time| format!("{time:.0}"))
 }
 
 /// The payer chose the texts, so they must not reach the terminal as they are.

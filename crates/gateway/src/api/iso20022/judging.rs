@@ -436,7 +436,7 @@ fn returning(
 
 /// Fails if a message is about another payment than the one that was found.
 fn check_end_to_end(carried: &Carried, found: &str) -> Read<()> {
-    let found = xml::legal(end_to_end(found));
+    let found = xml::legal(&end_to_end(found));
     let is_same = carried.end_to_end.as_ref().is_none_or(|it| *it == found);
     WRONG_END_TO_END.unless(is_same, format_args!("that payment's EndToEndId is {found}"))
 }

@@ -3,13 +3,15 @@
 //! Reading a value takes it out of the tree. So what is [left](Element::finish) is exactly what nobody has
 //! honoured, and no element can be ignored by oversight.
 
+use std::borrow::Cow;
+
 use jiff::{
     Timestamp,
     civil::{Date, DateTime},
     fmt::temporal::Pieces,
     tz::Offset,
 };
-use tallyport_protocol::{AccountId, Amount, Exponent, RequestId};
+use tallyport_protocol::{AccountId, Amount, Exponent, RequestId, end_to_end};
 
 use super::{
     iban::Iban,
@@ -227,8 +229,8 @@ pub fn new_id(name: &str) -> Option<Element> {
     reference(name, RequestId(rand::random()))
 }
 
-pub fn end_to_end(id: &str) -> &str {
-    if id.is_empty() { NOT_PROVIDED } else { id }
+pub fn end_to_end(id: &str) -> Cow<'_, str> {
+    if id.is_empty() { NOT_PROVIDED.into() } else { end_to_end::short(id) }
 }
 
 /// The header of a message that the gateway makes now.

@@ -128,7 +128,8 @@ async fn debits(
 ) -> Result<Vec<Entry>, Stop> {
     let (statements, mut found) = (client.statements(cooperative, ())?, Vec::new());
     let kept_ms = unix_ms().saturating_sub(client.network().shortest_retention_ms(0)) + DAY_MS;
-    let mut selection = Selection { member: Some(member), after: 0, dates_ms: 0..dates_ms.end };
+    let mut selection =
+        Selection { member: Some(member), dates_ms: 0..dates_ms.end, ..Selection::default() };
     while !selection.dates_ms.is_empty() {
         let page = match statements.page(&selection, PAGE_ENTRIES).await {
             Err(Error::TooOld { .. }) if selection.dates_ms.start == 0 => {

@@ -87,8 +87,12 @@ impl Unfiled {
         let since_ms = date_ms.saturating_sub(KEPT_MINUTES * MINUTE_MS);
         while debits.cursor < latest {
             let dates_ms = since_ms..u64::MAX;
-            let selection =
-                Selection { member: Some(payer.member), after: debits.cursor, dates_ms };
+            let selection = Selection {
+                member: Some(payer.member),
+                after: debits.cursor,
+                dates_ms,
+                ..Selection::default()
+            };
             let page = match gateway.known().entries.statements.page(&selection, 4_096).await {
                 Err(Error::TooOld { resume_after, .. }) if resume_after > debits.cursor => {
                     check_pruned_is_old(gateway, resume_after, since_ms).await?;
