@@ -307,8 +307,8 @@ def test_what_is_not_supported_is_rejected_with_its_code(client: Client) -> None
         ("AM03", {"IntrBkSttlmAmt": {"value": "1", "Ccy": "USD"}}),
         ("CH16", {"RmtInf": {"Ustrd": ["é" * 71]}}),
         ("CH17", {"RmtInf": {"Ustrd": ["one", "two"]}}),
-        ("CH17", {"CdtrAgt": {"FinInstnId": {"BICFI": "AAAADEFF"}}}),
-        ("CH17", {"Cdtr": {"PstlAdr": {"Ctry": "NO"}}}),
+        ("CH17", {"IntrmyAgt1": {"FinInstnId": {"BICFI": "AAAADEFF"}}}),
+        ("CH17", {"InstrForCdtrAgt": [{"Cd": "HOLD"}]}),
         ("CH17", {"XchgRate": "1.1"}),
         ("CH20", {"IntrBkSttlmAmt": euros("1.005")}),
         ("CH21", {"AccptncDtTm": None}),
@@ -326,7 +326,7 @@ def test_what_is_not_supported_is_rejected_with_its_code(client: Client) -> None
         ("AM18", pacs008(one, two, NbOfTxs="1")),
         ("CH16", pacs008(one, two, BtchBookg=True)),
         ("CH16", pacs008(one, two, SttlmInf={"SttlmMtd": "COVE"})),
-        ("CH17", pacs008(one, two, InstdAgt=agent(payee))),
+        ("AGNT", pacs008(one, two, InstdAgt=agent("2"))),
         ("DU03", pacs008(one, one)),
     ]:
         assert statuses(client, message) == [f"RJCT {code}"] * 2

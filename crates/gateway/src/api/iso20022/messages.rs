@@ -1,4 +1,4 @@
-//! Reading a pacs.008, a pacs.004 or a pacs.028. This file is the whole of the supported subset.
+//! Reading a pacs.008, a pacs.004 or a pacs.028. This file has all of the subset that is not [passed over](passed_over).
 //!
 //! What is read depends on no clock and no state, so every gateway makes the same requests of one message.
 
@@ -12,12 +12,16 @@ use tallyport_protocol::{
 
 use super::{
     names::Name,
+    passed_over,
     reasons::*,
     values::{Currency, NOT_PROVIDED, NOTE, Read, TEXT, date, instant, number},
-    xml::{self, Element, branch, leaf},
+    xml::{self, Element, File, branch, leaf},
 };
 
 const MAX_TRANSACTIONS: usize = 100;
+
+/// A named clearing system's member ids that are longer than this, such as sort codes and routing numbers, are its own.
+const COOPERATIVE_DIGITS: usize = 5;
 
 const PAYMENTS: &str = "pacs.008.001.08";
 const RETURNS: &str = "pacs.004.001.09";
@@ -101,7 +105,9 @@ impl Message {
 impl Reader<'_> {
     /// Fails only if no pacs.002 could answer it. A fault of the group becomes that of each sound transaction.
     pub fn message(self, bytes: &[u8]) -> Read<Message> {
-        let (name, mut document) = xml::read(bytes).map_err(|why| INVALID_FILE.because(why))?;
+        let File { name, mut document, header } =
+            xml::read(bytes).map_err(|why| INVALID_FILE.because(why))?;
+        header.map_or(Ok(()), |it| self.business_header(it, &name))?;
         let (body, transaction) = match &*name {
             PAYMENTS => ("FIToFICstmrCdtTrf", "CdtTrfTxInf"),
             RETURNS => ("PmtRtr", "TxInf"),
@@ -130,9 +136,20 @@ impl Reader<'_> {
         Ok(message)
     }
 
+    /// A fault here is no transaction's. Otherwise a copy that is only for information would reject its original.
+    fn business_header(self, mut header: Element, name: &str) -> Read<()> {
+        header.pass_over(passed_over::BUSINESS_HEADER);
+        header.need("MsgDefIdr", |it, path| it.one_of(path, &[name]))?;
+        agent(&mut header, "Fr/FIId", [self.cooperative])?;
+        header.finish()
+    }
+
     /// Checks what is left of a message without its transactions.
     fn group(self, message: &mut Message, mut body: Element) -> Read<()> {
-        agent(&mut body, "GrpHdr/InstgAgt", self.cooperative)?;
+        body.pass_over(passed_over::GROUP);
+        agent(&mut body, "GrpHdr/InstgAgt", [self.cooperative])?;
+        let payments = message.transactions.iter().filter_map(|it| it.legs.as_ref());
+        agent(&mut body, "GrpHdr/InstdAgt", payments.map(|it| it.credits[0].account.cooperative))?;
         if message.only_asks() {
             let group = original_group(&mut body)?;
             let bare = message.transactions.iter_mut().filter(|it| it.carried.group.is_none());
@@ -197,7 +214,7 @@ impl Reader<'_> {
                 let words = format!("IntrBkSttlmDt must be the date of {time}");
                 INVALID_DATE.unless(dates.into_iter().flatten().all(is_due), words)?;
             }
-            agent(it, "InstgAgt", self.cooperative)?;
+            agent(it, "InstgAgt", [self.cooperative])?;
             it.finish()
         };
         let fault = check_rest().err();
@@ -205,6 +222,7 @@ impl Reader<'_> {
     }
 
     fn payment(self, it: &mut Element, amount: Read<Amount>, carried: &mut Carried) -> Read<Order> {
+        it.pass_over(passed_over::PAYMENT);
         let end_to_end = it.need("PmtId/EndToEndId", Element::id)?;
         carried.end_to_end = Some(end_to_end.clone());
         carried.instruction = it.id("PmtId/InstrId")?;
@@ -213,16 +231,24 @@ impl Reader<'_> {
         carried.creditor = only_text(it, "Cdtr", "Nm")?;
         let payer = self.own(it.account("DbtrAcct", DEBTOR_ACCOUNT)?)?;
         let payee = it.account("CdtrAcct", CREDITOR_ACCOUNT)?;
-        agent(it, "DbtrAgt", payer.cooperative)?;
-        agent(it, "CdtrAgt", payee.cooperative)?;
-        agent(it, "InstdAgt", payee.cooperative)?;
+        agent(it, "DbtrAgt", [payer.cooperative])?;
+        agent(it, "CdtrAgt", [payee.cooperative])?;
+        agent(it, "InstdAgt", [payee.cooperative])?;
         it.one_of("PmtTpInf/LclInstrm/Cd", &["INST"])?;
+        for path in ["DbtrAcct/Ccy", "CdtrAcct/Ccy"] {
+            let is_ours = |code: &str| (code == self.currency.code).then_some(());
+            it.parsed(path, (WRONG_CURRENCY, self.currency.code), is_ours)?;
+        }
         let transfer = Transfer {
-            reference: only_text(it, "RmtInf", "Ustrd")?.unwrap_or_default(),
+            reference: remittance(it)?,
             end_to_end: if end_to_end == NOT_PROVIDED { String::new() } else { end_to_end },
             ..Transfer::between(payer, payee, amount?, Purpose::Payment)
         };
         transfer.check()?;
+        let instructed = it.money("InstdAmt", self.currency)?;
+        let is_whole = instructed.is_none_or(|it| it == transfer.credits[0].amount);
+        NOT_ADMITTED
+            .unless(is_whole, "InstdAmt must be IntrBkSttlmAmt, since there are no charges")?;
         Ok(Order::Pay(transfer))
     }
 
@@ -307,12 +333,31 @@ fn only_text(it: &mut Element, path: &str, child: &str) -> Read<Option<String>> 
     element.finish().map(|()| text)
 }
 
-/// Checks that an agent is this cooperative, or is not identified.
-fn agent(it: &mut Element, path: &str, cooperative: CooperativeId) -> Read<()> {
-    let mut agent = it.take(&format!("{path}/FinInstnId")).unwrap_or_default();
-    let is_it = agent.id("ClrSysMmbId/MmbId")?.is_none_or(|id| id.parse() == Ok(cooperative.0));
-    WRONG_AGENT.unless(is_it, format_args!("{path} must be cooperative {cooperative}"))?;
-    agent.finish()
+/// A transfer's reference: the creditor's own, and then the text.
+fn remittance(it: &mut Element) -> Read<String> {
+    let mut element = it.take("RmtInf").unwrap_or_default();
+    let parts = [element.id("Strd/CdtrRefInf/Ref")?, element.text("Ustrd", TEXT)?];
+    element.finish().map(|()| Vec::from_iter(parts.into_iter().flatten()).join(" "))
+}
+
+/// Checks that an agent is each of these cooperatives, or has no cooperative's number.
+fn agent(
+    it: &mut Element,
+    path: &str,
+    cooperatives: impl IntoIterator<Item = CooperativeId>,
+) -> Read<()> {
+    let Some(mut agent) = it.take(path) else { return Ok(()) };
+    agent.pass_over(passed_over::AGENT);
+    let mut institution = agent.take("FinInstnId").unwrap_or_default();
+    let has_system = institution.take("ClrSysMmbId/ClrSysId").is_some();
+    let member = institution.id("ClrSysMmbId/MmbId")?;
+    if let Some(member) = member.filter(|it| !has_system || it.len() <= COOPERATIVE_DIGITS) {
+        for cooperative in cooperatives {
+            let words = format_args!("{path} must be cooperative {cooperative}");
+            WRONG_AGENT.unless(member.parse() == Ok(cooperative.0), words)?;
+        }
+    }
+    institution.finish().and(agent.finish())
 }
 
 fn settlement_date(it: &mut Element, path: &str) -> Read<Option<Date>> {

@@ -3,6 +3,7 @@
 //! | File | Knows |
 //! |---|---|
 //! | `messages.rs` | Which elements are supported, and a transaction's key |
+//! | `passed_over.rs` | Which elements are taken, and have no effect |
 //! | `names.rs` | A transaction's once-keys |
 //! | `judging.rs`, `verdict.rs` | Which status a transaction gets |
 //! | `stand_ins.rs` | What holds the keys of one that is not sent |
@@ -16,6 +17,7 @@ mod iban;
 mod judging;
 mod messages;
 mod names;
+mod passed_over;
 mod reasons;
 mod register;
 mod report;
@@ -62,7 +64,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
 /// Send a message of ISO 20022
 ///
-/// It is a pacs.008.001.08, a pacs.004.001.09 or a pacs.028.001.03, with up to 100 transactions. The answer is a
+/// It is a pacs.008.001.08, a pacs.004.001.09 or a pacs.028.001.03, with up to 100 transactions, alone or in an envelope with its business header. The answer is a
 /// pacs.002.001.10, which has `ACSC`, `RJCT` or `PDNG` for each. A `TxId`, an `RtrId` or a `UETR` has
 /// one outcome for five days, at any gateway. A body that no pacs.002 could answer is a 400.
 #[utoipa::path(

@@ -10,7 +10,7 @@ use quick_xml::{
 };
 use roxmltree::{Document, Node, ParsingOptions};
 
-/// The deepest element that is supported is the seventh.
+/// Of a `Document` or its header, and of the envelope around them.
 const MAX_DEPTH: usize = 16;
 
 /// Of one element.
@@ -65,8 +65,17 @@ fn is_illegal(character: char) -> bool {
     !matches!(character, '\t' | '\n' | '\r' | ' '..='\u{fffd}' | '\u{10000}'..)
 }
 
-/// The message's name, and its `Document`.
-pub fn read(bytes: &[u8]) -> Result<(String, Element), Error> {
+/// One message.
+pub struct File {
+    /// Such as `pacs.008.001.08`.
+    pub name: String,
+    pub document: Element,
+    /// Its business application header.
+    pub header: Option<Element>,
+}
+
+/// Reads a `Document`, which may follow an `AppHdr` in envelopes of any names that have nothing else.
+pub fn read(bytes: &[u8]) -> Result<File, Error> {
     let text = str::from_utf8(bytes).or(Err("it is not UTF-8"))?;
     let options = ParsingOptions {
         attributes_limit: MAX_ATTRIBUTES,
@@ -82,10 +91,33 @@ pub fn read(bytes: &[u8]) -> Result<(String, Element), Error> {
         }
     })?;
     check_spellings(text.trim_start_matches('\u{feff}'))?;
-    let root = document.root_element();
+    let (mut root, mut header) = (document.root_element(), None);
+    for _ in 0..MAX_DEPTH {
+        let has_text = root.children().any(|it| it.is_text() && !is_blank(it.text()));
+        if root.tag_name().name() == "Document" || has_text {
+            break;
+        }
+        match Vec::from_iter(root.children().filter(Node::is_element).take(3))[..] {
+            [only] => root = only,
+            [first, second] if header.is_none() => (header, root) = (Some(first), second),
+            _ => break,
+        }
+    }
+    let (name, document) = part(root, "Document", "")?;
+    let header = header.map(|it| part(it, "AppHdr", "head.001.")).transpose()?;
+    Ok(File { name, document, header: header.map(|it| it.1) })
+}
+
+fn is_blank(text: Option<&str>) -> bool {
+    text.is_none_or(|it| it.trim_ascii().is_empty())
+}
+
+/// The name of the message whose root this is, which must begin with `family`, and its tree.
+fn part(root: Node, tag: &str, family: &str) -> Result<(String, Element), Error> {
     let namespace = root.tag_name().namespace().unwrap_or_default();
-    let name = namespace.strip_prefix(NAMESPACE).filter(|_| root.tag_name().name() == "Document");
-    let name = name.ok_or(format!("it is not one Document in a namespace {NAMESPACE}…"))?;
+    let name = namespace.strip_prefix(NAMESPACE);
+    let name = name.filter(|it| root.tag_name().name() == tag && it.starts_with(family));
+    let name = name.ok_or(format!("it is not one {tag} in a namespace {NAMESPACE}{family}…"))?;
     Ok((name.to_owned(), element(root, namespace, 1)?))
 }
 
@@ -212,7 +244,8 @@ mod tests {
     #[test]
     fn any_text_comes_back_as_text_but_for_what_xml_forbids() {
         let text = " </A><B x='1'>&amp; ]]> \"é\"\r\n\t";
-        let (_, mut document) = read(&write("m", leaf("A", format!("{text}\0\u{ffff}")))).unwrap();
+        let mut document =
+            read(&write("m", leaf("A", format!("{text}\0\u{ffff}")))).unwrap().document;
         assert_eq!(document.take("A").unwrap().text, format!("{text}\u{fffd}\u{fffd}"));
         assert!(document.is_empty());
     }
@@ -253,7 +286,10 @@ mod tests {
         let redeclared = "<A xmlns:p='p' xmlns:q='q'/>".repeat(5_000);
         assert!(file("", &redeclared, "").is_ok());
         let ascii = "<?xml version='1.0' encoding='us-ascii'?><?xml-stylesheet href='a'?>";
-        assert_eq!(file(ascii, "<A>a<!-- b -->&#233;</A>", "").unwrap().1.peek("A"), Some("aé"));
+        assert_eq!(
+            file(ascii, "<A>a<!-- b -->&#233;</A>", "").unwrap().document.peek("A"),
+            Some("aé")
+        );
         assert!(file(ascii, "<A>é</A>", "").is_err());
     }
 
