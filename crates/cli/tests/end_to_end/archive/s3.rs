@@ -8,7 +8,10 @@ use serde_json::{Value, json};
 use tallyport::folder::NetworkFolder;
 use tallyport_archive::{Archive, Segment, open_store};
 use tallyport_net::{Links, Peer, tcp};
-use tallyport_protocol::{ReplicaId, RequestKey, ShardId, encode, wire::ToReplica};
+use tallyport_protocol::{
+    ReplicaId, ShardId, encode,
+    wire::{EntriesRequest, ToReplica},
+};
 use tallyport_replica::default_monitor;
 use tokio::runtime::Runtime;
 
@@ -93,12 +96,12 @@ impl<'a> Operators<'a> {
         }
     }
 
-    /// Asks every replica for these ids, which makes it prove the segments that it finds them in.
-    async fn ask_each(&self, keys: &[RequestKey]) {
+    /// Puts these questions to every replica, which proves what it reads from its store to answer them.
+    async fn ask_each(&self, questions: &[ToReplica]) {
         let credentials = self.folder.credentials().unwrap();
         let (links, _answers) = tcp::client(self.folder.network().clone(), &credentials);
         for id in self.folder.replicas() {
-            links.send(Peer::Replica(id), encode(&ToReplica::Lookup(keys.to_vec())).into());
+            questions.iter().for_each(|it| _ = links.send(Peer::Replica(id), encode(it).into()));
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
@@ -174,10 +177,10 @@ fn objects_that_are_corrupted_under_load_give_no_wrong_answer_and_are_repaired()
     });
 
     // Each segment stays sound in one store of the three.
-    let mut keys = Vec::new();
+    let mut spoiled = Vec::new();
     for (operator, archives) in (0..).zip(&archives) {
         for number in old.clone().filter(|number| number % 3 != operator) {
-            keys.extend(archives.iter().map(|archive| runtime.block_on(spoil(archive, number))));
+            spoiled.extend(archives.iter().map(|archive| runtime.block_on(spoil(archive, number))));
         }
     }
     load.commit(500);
@@ -185,8 +188,8 @@ fn objects_that_are_corrupted_under_load_give_no_wrong_answer_and_are_repaired()
     load.assert_nothing_is_lost();
     // A forgery has true checksums, so reading the whole store finds it only in a sample.
     eventually("all that was spoiled is repaired", || {
-        runtime.block_on(operators.ask_each(&keys));
-        operators.repairs() >= keys.len() as u64
+        runtime.block_on(operators.ask_each(spoiled.as_flattened()));
+        operators.repairs() >= spoiled.len() as u64
             && (0..3).all(|it| operators.verify(it).0 == Some(0))
     });
     operators.wait_until_whole();
@@ -199,8 +202,8 @@ fn objects_that_are_corrupted_under_load_give_no_wrong_answer_and_are_repaired()
     assert!(operators.repairs() >= repairs + rotted as u64 / 2);
 }
 
-/// Returns an id that the segment had.
-async fn spoil(archive: &Archive, number: u64) -> RequestKey {
+/// Returns questions for an id and an entry that the segment had.
+async fn spoil(archive: &Archive, number: u64) -> [ToReplica; 2] {
     let (segment, name) = (archive.get(number).await.unwrap(), archive.segment_name(number));
     let mut blocks = segment.blocks(archive.network(), |_, _| true).unwrap();
     let (mut bytes, middle) = (segment.bytes().to_vec(), segment.bytes().len() / 2);
@@ -219,7 +222,10 @@ async fn spoil(archive: &Archive, number: u64) -> RequestKey {
     let spoiling =
         if bytes.is_empty() { store.delete(&name) } else { store.put(&name, bytes.into()) };
     spoiling.await.unwrap();
-    blocks[0].decisions[0].key
+    let extract = blocks.iter().find_map(|block| block.entries.extracts.first()).unwrap();
+    let (series, after, until) = (extract.series, extract.first - 1, extract.first);
+    let entry = EntriesRequest { series, after, until, wait: false, sequels: 0 };
+    [ToReplica::Lookup(vec![blocks[0].decisions[0].key]), ToReplica::Entries(number, entry)]
 }
 
 #[test]
