@@ -21,7 +21,7 @@ Each cell has three runs of 30 s, taken in turn. "Before" is `eb55f89`, and the 
 | Gateways' µs | 424, 432, 407 | 497, 593, 505 | 542, 499, 492 | 442, 414, 507 |
 | Cores that hosts took from the replicas' 64 | 13.0, 11.6, 6.9 | 15.5, 17.3, 11.2 | 15.5, 10.7, 13.1 | 9.1, 9.4, 10.2 |
 
-- **A block takes 40 ms to become final on half of the replicas, and 54 on nine tenths.** So at 40 ms half of the views outlast their slots. Replicas then benched correct leaders, and in the two runs that we split, a lost or skipped view explained over four fifths of the slowest 1%.
+- **A block takes 40 ms to become final on half of the replicas, and 54 on nine tenths.** So at 40 ms half of the views outlast their slots. Replicas then benched correct leaders 247 to 380 times in a run, against 133 to 162 at 60 ms. A lost or skipped view explained 58 to 86% of the slowest 1%.
 - **Hosts take more from a busier machine,** so the steal time is partly an effect. It still moved p50 more than any version did.
 
 ## A wrong guess: the slow answers were the rig's
