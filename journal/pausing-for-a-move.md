@@ -75,6 +75,7 @@ It has no clocks, standing votes or readers, and a resume in it loses nothing th
 
 That floor could end the days of the destination's other cooperatives early, if a wrong clock has left the source booked hours ahead.
 Waiting for the date to come would keep the cooperative down for those hours. So the destination declines a try when it is over 5 s behind, and the source ends the pause at once.
+That check had [two holes](bug-l58-a-move-handed-on-a-wrong-date.md).
 
 ## Standing votes and marks
 
@@ -121,6 +122,4 @@ Nineteen [planted bugs](../docs/planted-bugs.md) cover the twins and the faults 
 - The simulator should count a copy's progress as work when it waits for the streams to empty.
 - Only 24 seeds have had sites 200 ms apart, and none has since the longer patience.
 - No seed resumes a shard. Only the model does, and the simulator has no payroll command either.
-- A destination whose own date has leapt far ahead accepts a source that is booked as far ahead, and takes that date on. It needs a source whose booked date is already wrong.
-  [A patch](unfinished/a-destinations-leapt-date.patch) closes that.
 - What the checks for a pause cost a plain transfer has not been measured.

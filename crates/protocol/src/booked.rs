@@ -21,8 +21,7 @@ impl Header {
         if !self.has_format_3() {
             return self.time_ms;
         }
-        let second_ms = 1_000 * u64::from(u32::from_le_bytes(self.stamp.spare));
-        self.time_ms.clamp(second_ms, second_ms + 999)
+        nearest_in(u32::from_le_bytes(self.stamp.spare), self.time_ms)
     }
 
     /// The same header, booked after a parent that was booked at `parent_ms`. The steady clock has moved by `step_ms` since.
@@ -31,13 +30,27 @@ impl Header {
         if !self.has_format_3() {
             return self;
         }
-        let second = match self.time_ms.checked_sub(parent_ms) {
-            // Within the parent's second, an earlier date would be nearest to an earlier millisecond.
-            None => parent_ms.div_ceil(1_000),
-            Some(..=Jump::LEAP_MS) => self.time_ms / 1_000,
-            Some(_) => (parent_ms + CATCH_UP * step_ms) / 1_000,
-        };
-        let spare = u32::try_from(second).unwrap_or(u32::MAX).to_le_bytes();
+        let spare = second(self.time_ms, parent_ms, step_ms).to_le_bytes();
         Self { stamp: self.stamp.with_spare(spare), ..self }
     }
+}
+
+/// The booked date that [`Header::booked_after`] gives a block of format 3 whose own date is `time_ms`.
+pub fn after(time_ms: u64, parent_ms: u64, step_ms: u64) -> u64 {
+    nearest_in(second(time_ms, parent_ms, step_ms), time_ms)
+}
+
+fn second(time_ms: u64, parent_ms: u64, step_ms: u64) -> u32 {
+    let second = match time_ms.checked_sub(parent_ms) {
+        // Within the parent's second, an earlier date would be nearest to an earlier millisecond.
+        None => parent_ms.div_ceil(1_000),
+        Some(..=Jump::LEAP_MS) => time_ms / 1_000,
+        Some(_) => (parent_ms + CATCH_UP * step_ms) / 1_000,
+    };
+    u32::try_from(second).unwrap_or(u32::MAX)
+}
+
+fn nearest_in(second: u32, time_ms: u64) -> u64 {
+    let second_ms = 1_000 * u64::from(second);
+    time_ms.clamp(second_ms, second_ms + 999)
 }

@@ -21,6 +21,7 @@
 //!   has been taken. So all shards record a transfer under one placement.
 //! - **Fenced.** No shard both answers a try and has a fence of its round. So any one shard's fence proves that the round's
 //!   move will never be executed, and the council can go on without a shard that is lost.
+//! - **Dated.** The booked date that is handed over is at most twice [`MOST_RISE_MS`] beyond one that the destination has booked itself.
 //! - **One at a time.** No shard answers while it waits for an earlier move's cooperative.
 //!
 //! `protocol/tests/models/moves` checks these rules.
@@ -30,10 +31,10 @@ use std::collections::{BTreeMap, BTreeSet};
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
     Amendment, CooperativeId, Header, Message, Network, Pausing, Request, ShardId, Step, Try,
-    wire::MoveReport,
+    booked, wire::MoveReport,
 };
 
-use crate::{Ledger, books::Books, commit::Execution, stream::Stream};
+use crate::{Ledger, books::Books, commit::Execution, stream::Stream, timers::SteadyClock};
 
 /// How long the source waits for the answers to its first try.
 const PATIENCE_MS: u64 = 1_000;
@@ -50,7 +51,8 @@ const MOST_PATIENCE_MS: u64 = 3_000;
 /// After a failure the source rests for so many times as long as it would have waited, so that the transfers catch up.
 const REST_FACTOR: u64 = 3;
 
-/// The destination's booked date must rise to the source's, for all of its cooperatives. It declines a move that would raise it by more.
+/// The destination's booked date must rise to the source's, for all of its cooperatives. It declines a try that would raise it by more,
+/// and the source ends one in which its own has risen by more.
 const MOST_RISE_MS: u64 = 5_000;
 
 /// Where a shard stands in moving cooperatives, its own or others'.
@@ -314,7 +316,8 @@ impl Execution<'_> {
         if pause.source == shard {
             let is_late = self.books.timers.witnessed_ms() >= self.books.added.pauses.deadline_ms;
             let commits = own_move.is_some_and(|it| self.books.may_commit(network, shard, it));
-            if is_fenced || pause.is_declined || (is_late && !commits) {
+            let has_risen = self.booked_ms(parent) > pause.booked_ms + MOST_RISE_MS;
+            if is_fenced || pause.is_declined || has_risen || (is_late && !commits) {
                 return self.call_off(pause.attempt);
             }
         } else if pause.stage != Stage::Answered && (is_fenced || self.is_behind(parent, &pause)) {
@@ -335,11 +338,12 @@ impl Execution<'_> {
     }
 
     fn begin_try(&mut self, parent: &Header, amendment: &Amendment) {
+        let booked_ms = self.booked_ms(parent);
         let (now_ms, books) = (self.books.timers.elapsed_ms(), &mut self.books);
         let Some(attempt) = books.next_try((self.network, self.shard), amendment, now_ms) else {
             return;
         };
-        let (cooperatives, booked_ms) = (Vec::from_iter(amendment.moved()), parent.booked_ms());
+        let cooperatives = Vec::from_iter(amendment.moved());
         books.added.pauses.begin(attempt, self.shard, cooperatives.clone(), booked_ms);
         let patience_ms = patience_ms(attempt, parent);
         books.added.pauses.deadline_ms = now_ms + patience_ms;
@@ -369,7 +373,13 @@ impl Execution<'_> {
     /// Whether this shard is a destination, and its date is too far behind the source's.
     fn is_behind(&self, parent: &Header, pause: &Pause) -> bool {
         self.copies(pause).next().is_some()
-            && self.now_ms.max(parent.booked_ms()).saturating_add(MOST_RISE_MS) < pause.booked_ms
+            && self.booked_ms(parent) + MOST_RISE_MS < pause.booked_ms
+    }
+
+    /// This block's booked date. Its own date may have leapt far beyond that.
+    fn booked_ms(&self, parent: &Header) -> u64 {
+        let step_ms = SteadyClock::step_ms(self.now_ms.saturating_sub(parent.time_ms));
+        booked::after(self.now_ms, parent.booked_ms(), step_ms)
     }
 
     fn is_quiet(&self, pause: &Pause) -> bool {

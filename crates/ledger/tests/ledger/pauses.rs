@@ -339,3 +339,29 @@ fn it_declines_a_move_that_would_end_its_other_cooperatives_days_early() {
     assert_eq!(world.are_paused(), [false; 3]);
     world.play("wait 3600000").begin_pause().end_move().aftermath();
 }
+
+#[test]
+fn it_does_so_though_its_own_date_has_leapt_as_far() {
+    let mut world = copied();
+    world.play(&"wait 86400000 \n block 1 \n".repeat(5)).play("block 1 1");
+    assert!(!world.begin_pause().play("settle").offer_move());
+    assert_eq!(world.are_paused(), [false; 3]);
+}
+
+#[test]
+fn or_has_leapt_further_than_a_source_that_is_one_day_ahead() {
+    let mut world = copied();
+    world.play("wait 86400000 \n block 1").begin_pause().play("wait 864000000");
+    world.play("deliver 1>0 1>2 0>2 2>0 \n rewind 864000000 \n deliver 0>1 2>1");
+    assert!(!world.offer_move());
+    assert!(!world.are_paused()[1]);
+}
+
+#[test]
+fn a_source_whose_date_jumps_after_the_answers_hands_nothing_over() {
+    let mut world = copied();
+    world.begin_pause().play("settle \n wait 86400000");
+    assert!(!world.offer_move());
+    assert_eq!(world.play("rewind 86400000 \n settle").are_paused(), [false; 3]);
+    assert!(world.tip(ShardId(2)).header.booked_ms() < world.now_ms + 10_000);
+}
