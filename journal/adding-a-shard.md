@@ -49,6 +49,18 @@ would stop a gateway. `ByShard` makes an item when it is first asked for, even t
 
 A starting replica asks the new shard as a witness too. It learns of that shard only with the epoch, so its list of witnesses grows then.
 
+## A shard that never starts
+
+A shard whose keys were lost before its first block could be halted, and never resumed, since it had no backup. A move needs every shard, so it barred all moves for good.
+
+| Option | What it needs |
+|---|---|
+| Moves pass over a halted shard that has had no cooperative | An exception in the pause, its model and the fence's proof. The shard would stay useless |
+| A command of its own, which names seven new keys | A second way to give a shard fresh keys, with its own checks that the shard really never ran |
+| **Its genesis counts as a backup** | A backup with an empty snapshot. The amendment already says what the genesis is |
+
+So `archive rebuild` falls back on an added shard's genesis, and looks for a trace of a later block as it does for any backup. The ledger and the protocol did not change.
+
 ## How it was checked
 
 `sim --amendments --add-shard` gives the new shard its own liars and faults, adds it in the storm, and most often admits the newcomer there. Its replicas get their manifest over the wire.
@@ -56,5 +68,4 @@ A starting replica asks the new shard as a witness too. It learns of that shard 
 
 ## What is left
 
-- A shard whose keys are lost before its first block can be halted, and never resumed, since it has no backup. The protocol would take a resume from its genesis, but no command proposes one.
 - The block interval and `stream_weight` stay as they were planned for fewer shards.

@@ -1,6 +1,6 @@
 # T64. A moved cooperative's reports need its former shard
 
-**Status.** Open, and no test of the suite shows it.
+**Status.** Fixed.
 
 **Found** by [the independent test of moves](runs/moves-and-upgrades-from-outside.md), with [`past.py`](scripts/moves-from-outside/past.py).
 
@@ -12,4 +12,9 @@ Each read of a stopped shard lasts the client's 15 s, and reports take turns. In
 
 **Cost.** It is a delay, and no wrong answer. A gateway that has copied the old entries should not need them again, which was not tried.
 
-**A fix** could begin the search at the present stay, and bound a report's wait for its turn.
+**Fix.** A search by date begins after the stays that ended before that date, by the date in each departure that [H92](bug-h92-today-is-too-old-after-a-move.md) added. The first shard's calendar is read only for dates which that shard had reached.
+Callers that wait for one read now fail with it, so 18 reports that do need the former home get their 503 after one deadline, and not after 18.
+
+**What is left.** A search for a transfer by its id's date still bisects all entries.
+
+**Tests.** The last two of the client's `moves.rs`, and `reports_of_later_periods_need_no_former_home` on real processes.

@@ -64,7 +64,7 @@ History stays on the shard that made it. Copying it would take as long as the re
 |---|---|---|---|
 | Which shard has an id? | The leaf has the latest time of any id of each stay, and a home says "ask the previous one" below that | The present home says "not here", and the client asks every former home | The time saves a lookup only for an id that was never used and has been forgotten, which is rare. It would have been one more thing to carry and to get right under wrong dates |
 | Who signs an absence? | Each stay, back to one that signs that no earlier one can have the id | Each shard on which the cooperative has lived, all naming the number of stays | One rule for three verifiers |
-| Which shard has an entry? | Five figures for each stay in the leaf | Three: its last entry, its last notice and its last block | Heights are made comparable by adding 10¹² for each stay, which needs only the directory |
+| Which shard has an entry? | Five figures for each stay in the leaf | Four: its last entry, its last notice, its last block and, since [T64](bug-t64-reports-need-the-former-home.md), its last date | Heights are made comparable by adding 10¹² for each stay, which needs only the directory |
 | A segment that spans a move | Both shards end their open segments | Neither does | A share has its own first number, so a gap in a segment needs nothing |
 
 Two attacks on the design, before any code, found what the readers would have got wrong. Each is now a rule:
@@ -103,11 +103,8 @@ Either the allocator clears memory that it reuses, or the time is not the alloca
 
 ## What remains
 
-- **Reports of later periods can need a former home** ([T64](bug-t64-reports-need-the-former-home.md)).
 - **Rows are not compressed.** Variable-length integers and no row numbers would make a part about a third of its size, in the stream, both logs and both backups. That is an estimate.
 - **The destination allocates a cooperative's rows in one step,** on the replica's thread. At ten million that may cost it a view.
-- **After a move, a reader does not know how far its homes' dates have gone.** So a search by date that ends among pruned entries fails as too old, where it could have found that nothing is missing ([H92](bug-h92-today-is-too-old-after-a-move.md)).
-  Each departure in the leaf could carry its shard's furthest date and booked date, and `most_of_falls` could join those with the present shard's jumps.
 - **Entries from a former home are verified under the client's lock,** and each read of them asks the present home first. The client keeps its links to a former home open.
 - **A source with more than two liars can send an index that does not fit its rows.** The digests agree, and a later transfer could then stop the destination's replicas. Such a shard already decides all of that cooperative's balances.
 - **A slot is never reused,** so every copy leaves its shard an empty leaf to hash in each block.

@@ -5,7 +5,7 @@ import { byId, count, html, list, redraw } from "./dom.js";
 import { drawAudit, drawRates } from "./figures.js";
 import { startForms } from "./money.js";
 import { unsettled } from "./records.js";
-import { drawBacklogs, drawHeldBack, drawShards, drawVerdict } from "./shards.js";
+import { drawBacklogs, drawHeldBack, drawLoads, drawShards, drawVerdict } from "./shards.js";
 
 const PAUSE_MS = 900;
 
@@ -19,13 +19,14 @@ let hasForms = false;
 
 async function refresh() {
   try {
-    const { picture, audit, access, held_back } = await call("network", null, PATIENCE_MS);
+    const { picture, audit, access, held_back, loads } = await call("network", null, PATIENCE_MS);
     network ??= picture.network;
     if (network !== picture.network) return startOver();
     document.body.classList.remove("stale");
     redraw(byId("network"), `network ${picture.network.slice(0, 8)}`);
     drawVerdict(picture, audit, held_back);
     drawHeldBack(held_back);
+    drawLoads(loads);
     drawRates(picture);
     drawAudit(audit, picture);
     drawShards(picture);

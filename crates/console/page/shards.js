@@ -75,6 +75,16 @@ export function drawHeldBack(heldBack) {
   redraw(byId("held-back"), table("Who is being held back", ["Cooperative", "Shard", "Why"], rows));
 }
 
+export function drawLoads(loads) {
+  const busy = loads.filter(({ legs_per_s }) => legs_per_s > 0).sort((a, b) => b.legs_per_s - a.legs_per_s);
+  const rows = busy.map(({ shard, legs_per_s: all, busiest }) => {
+    const named = busiest.map(({ cooperative, legs_per_s }) => `${cooperative} (${Math.round((100 * legs_per_s) / all)}%)`);
+    return [shard, number(all), named.join(", ")];
+  });
+  byId("busy").hidden = rows.length === 0;
+  redraw(byId("busiest"), table("The busiest cooperatives", ["Shard", "Legs a second", "Busiest cooperatives"], rows));
+}
+
 export function drawShards(picture) {
   shown = picture;
   const { shards } = picture;

@@ -55,7 +55,8 @@ fn router(console: Shared) -> Router {
         .with_state(console)
 }
 
-async fn network(State(console): State<Shared>, Caller(scope): Caller) -> Json<Value> {
+async fn network(State(console): State<Shared>, caller: Caller) -> Json<Value> {
+    let (scope, loads) = (caller.0, console.loads_for(&caller));
     let picture = console.observer.look().await;
     let access = scope.map(|scope| {
         let (keys, spends) = (&console.cooperatives, scope == Scope::Spend);
@@ -64,7 +65,9 @@ async fn network(State(console): State<Shared>, Caller(scope): Caller) -> Json<V
     let audit = console.auditor.report(scope.is_some());
     let held_back = picture.shards.iter().flat_map(|shard| &shard.held_back);
     let held_back = Vec::from_iter(held_back.filter(|_| scope.is_some()));
-    Json(json!({ "picture": *picture, "audit": audit, "access": access, "held_back": held_back }))
+    Json(
+        json!({ "picture": *picture, "audit": audit, "access": access, "held_back": held_back, "loads": loads }),
+    )
 }
 
 /// Starts an audit. Its progress and its finding come with the picture.

@@ -2,11 +2,11 @@
 
 use std::{fs, path::PathBuf, sync::Arc, time::Duration};
 
-use tallyport_client::{Client, Config, Credentials};
+use tallyport_client::{Client, Config, Credentials, ShardLoad};
 use tallyport_gateway::{Error, Tokens};
 use tallyport_protocol::{CooperativeId, LiveNetwork};
 
-use crate::{audit::Auditor, observer::Observer};
+use crate::{audit::Auditor, guard::Caller, loads::LoadWatch, observer::Observer};
 
 pub type Shared = Arc<Console>;
 
@@ -37,6 +37,7 @@ pub struct Console {
     pub(crate) audit_every: Option<Duration>,
     pub(crate) observer: Observer,
     pub(crate) auditor: Auditor,
+    loads: Arc<LoadWatch>,
 }
 
 impl Console {
@@ -54,12 +55,18 @@ impl Console {
             observer: Observer::new(client.clone()),
             auditor: Auditor::open(client.clone(), &folder)?,
             tokens: Tokens::open(&folder)?,
+            loads: Arc::default(),
             client,
             cooperatives,
             is_auditor,
             hosts,
             audit_every,
         })
+    }
+
+    /// Each shard's busiest cooperatives. Only the auditor can count them, and they are not for strangers.
+    pub(crate) fn loads_for(&self, Caller(scope): &Caller) -> Vec<ShardLoad> {
+        if self.is_auditor && scope.is_some() { self.loads.look(&self.client) } else { Vec::new() }
     }
 
     /// Its connection to the network.

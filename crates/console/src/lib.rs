@@ -14,6 +14,7 @@ mod audit;
 mod charter;
 mod console;
 mod guard;
+mod loads;
 mod metrics;
 mod money;
 mod observer;

@@ -13,17 +13,18 @@ use prometheus_client::{
     metrics::{family::Family, gauge::Gauge},
     registry::Registry,
 };
-use tallyport_client::health::TURNED_AWAY;
+use tallyport_client::{ShardLoad, health::TURNED_AWAY};
 
 use crate::{
     audit::Report,
     console::Shared,
+    guard::Caller,
     picture::{self, Condition, Picture, Replica, Shard},
 };
 
 type Labels = Vec<(&'static str, String)>;
 
-pub async fn scrape(State(console): State<Shared>) -> impl IntoResponse {
+pub async fn scrape(State(console): State<Shared>, caller: Caller) -> impl IntoResponse {
     let picture = console.observer.look().await;
     let is_silent = |it: &Shard| it.replicas.iter().all(|it| it.state == picture::State::Down);
     if picture.shards.iter().all(is_silent) && console.client.is_turned_away(Duration::MAX).await {
@@ -33,6 +34,7 @@ pub async fn scrape(State(console): State<Shared>) -> impl IntoResponse {
     gauges.of_shards(&picture);
     gauges.of_replicas(&picture);
     gauges.of_clocks(&picture);
+    gauges.of_loads(&console.loads_for(&caller));
     if console.is_auditor {
         gauges.of_audit(&console.auditor.report(false));
     }
@@ -80,6 +82,21 @@ impl Gauges {
             s.block.as_ref()?;
             Some(backlogs.iter().filter(|b| b.to == s.shard).map(|backlog| backlog.overdue).sum())
         });
+    }
+
+    fn of_loads(&mut self, loads: &[ShardLoad]) {
+        let shard = |it: &ShardLoad| ("shard", it.shard.to_string());
+        let totals = loads.iter().map(|it| (vec![shard(it)], it.legs_per_s as i64));
+        self.add("shard_legs_per_second", "The legs that its cooperatives apply", totals);
+        let busiest = loads.iter().flat_map(|load| {
+            load.busiest.iter().map(move |it| {
+                (
+                    vec![shard(load), ("cooperative", it.cooperative.to_string())],
+                    it.legs_per_s as i64,
+                )
+            })
+        });
+        self.add("busiest_legs_per_second", "Those of each shard's three busiest", busiest);
     }
 
     fn of_replicas(&mut self, Picture { shards, .. }: &Picture) {

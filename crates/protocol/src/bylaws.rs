@@ -60,6 +60,11 @@ impl Membership {
         }
     }
 
+    /// How much of [its shard's room](Limits::SHARD_ROOM) it takes.
+    pub fn room(&self) -> u64 {
+        self.highest.room()
+    }
+
     /// The most once-keys in one of its tables, on a shard with so many cooperatives.
     pub fn key_limit(&self, table: OnceTable, residents: usize) -> u64 {
         self.key_limits[table.index()].unwrap_or(table.shared_keys() / residents as u64)
@@ -239,7 +244,7 @@ impl Bylaws {
         for (cooperative, membership) in manifest.cooperatives.iter().zip(&self.memberships) {
             for shard in [cooperative.shard].into_iter().chain(membership.destination) {
                 let room = &mut rooms[shard.index()];
-                *room = room.saturating_add(membership.highest.room());
+                *room = room.saturating_add(membership.room());
             }
             money = money.saturating_add(membership.highest.issued);
         }

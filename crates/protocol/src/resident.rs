@@ -59,13 +59,24 @@ pub struct Departure {
     pub notices: u64,
     /// The height of that shard's block that executed the move.
     pub height: u64,
+    /// No entry or notice that it made there is dated or booked later than this.
+    pub last_ms: u64,
 }
 
 impl Departure {
+    /// The last number in a series.
+    pub fn count(&self, series: Series) -> u64 {
+        if series.has_notices() { self.notices } else { self.entries }
+    }
+
     /// The stay that has the entry of a series after this number, by its place, with that stay's last number. `None` if it is none of these.
     pub fn find(all: &[Self], series: Series, after: u64) -> Option<(usize, u64)> {
-        let ends = all.iter().map(|it| if series.has_notices() { it.notices } else { it.entries });
-        ends.enumerate().find(|&(_, last)| after < last)
+        all.iter().map(|it| it.count(series)).enumerate().find(|&(_, last)| after < last)
+    }
+
+    /// The first stays of these, as far as they ended before a date. A reader of later dates needs none of their entries.
+    pub fn before(all: &[Self], date_ms: u64) -> &[Self] {
+        &all[..all.iter().take_while(|it| it.last_ms < date_ms).count()]
     }
 }
 

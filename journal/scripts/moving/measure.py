@@ -4,7 +4,7 @@
 `large`: cooperatives 0 and 2 live on shard 0, and cooperative 1 on shard 1. Cooperative 0 pays all
 three, some accounts far more often than the rest, and moves to shard 1. The other two pay each other.
 
-`growth`: four shards become sixteen, and three quarters of 48 cooperatives move, through gateways.
+`growth`: four shards become sixteen by the moves that `amend plan` proposes, through gateways.
 
 A wait counts from the due time. A transfer is "moving" if it names a cooperative of the command that
 runs when it is due. Flags that are not listed here go to the lab.
@@ -41,11 +41,10 @@ def large(folder, arguments):
 
 
 def growth(_, arguments):
-    flags = f"--workload clearing --gateways --shards 4 --cooperatives 48 --seed {arguments.seed}"
+    flags = f"--workload clearing --gateways --shards 4 --seed {arguments.seed}"
     flags += f" --rate {arguments.rate} --seconds {arguments.seconds} --follow-feeds"
-    flags += f" --accounts-per-cooperative {arguments.accounts}"
-    agenda = (("add-shard", f"move {it} {it + 16} {it + 32} --to {it}") for it in range(4, 16))
-    return flags.split() + [word for both in agenda for it in both for word in ("--amend", it)]
+    flags += f" --accounts-per-cooperative {arguments.accounts} --cooperatives {arguments.cooperatives}"
+    return [*flags.split(), "--amend", "plan --shards 16 --seconds 3"]
 
 
 def resident_mib(network):
@@ -68,10 +67,11 @@ def lines(path):
 
 
 def waits_by_phase(out):
-    acts = list(lines(out / "amendments.jsonl"))
+    acts = [it for it in lines(out / "amendments.jsonl") if "plan" not in it["command"]]
     starts = [it["from_us"] for it in acts]
     moving = [set(it["command"].split()[2:-2]) if "move" in it["command"] else set() for it in acts]
     operations, waits = list(lines(out / "trace.jsonl"))[1:], defaultdict(list)
+    slowest = {}
     for record in lines(out / "history.jsonl"):
         operation = operations[record["op"]]
         if "debits" not in operation:
@@ -85,7 +85,13 @@ def waits_by_phase(out):
         is_decided = record["outcome"] in ("committed", "aborted")
         has_failed = not is_decided or record.get("reason") in FAILURES
         waits[phase].append(math.inf if has_failed else (record["done_us"] - at_us) / 1e3)
-    return acts, waits
+        if phase in ("moving", "others"):
+            act = acts[bisect.bisect(starts, at_us) - 1]
+            parties = [[it.split(":")[0] for it, _ in operation[side][:3]] for side in ("debits", "credits")]
+            since_ms = (at_us - act["from_us"]) // 1000
+            words = f"{phase}, {since_ms} ms into `{act['command'][6:46]}`: {' to '.join(map(','.join, parties))}"
+            slowest[act["from_us"]] = max(slowest.get(act["from_us"], (0, "")), (waits[phase][-1], words))
+    return acts, waits, sorted(slowest.values(), reverse=True)
 
 
 def main():
@@ -94,6 +100,7 @@ def main():
     parser.add_argument("--lab", default="target/release/tallyport-lab")
     for name in ("accounts", "rate", "seconds", "seed"):
         parser.add_argument(f"--{name}", type=int, required=name != "seed", default=1)
+    parser.add_argument("--cooperatives", type=int, default=48)
     arguments, more = parser.parse_known_args()
     with tempfile.TemporaryDirectory() as name:
         folder = Path(name)
@@ -104,7 +111,9 @@ def main():
             memory.append(resident_mib(folder / "out/network"))
             time.sleep(1)
         report = json.loads((folder / "out/report.json").read_text())
-        acts, waits = waits_by_phase(folder / "out")
+        acts, waits, slowest = waits_by_phase(folder / "out")
+    for wait_ms, words in slowest[:8]:
+        print(f"{wait_ms:.0f} ms: {words}")
     print("violations", report["violations"], str(report["violation_examples"][:1])[:300])
     for phase, each in waits.items():
         each.sort()
@@ -113,9 +122,12 @@ def main():
         print(f"{phase}: p50/p99/max {shown} ms, {each.count(math.inf)} of {len(each)} failed")
     took = [(it["until_us"] - it["from_us"]) / 1e6 for it in acts if "move" in it["command"]]
     whole_s = (acts[-1]["until_us"] - acts[0]["from_us"]) / 1e6
+    moved = sum(len(it["command"].split()[2:-2]) for it in acts if "move" in it["command"])
+    print(f"{len(took)} commands moved {moved} cooperatives")
     print(f"all commands took {whole_s:.1f} s, and a move {min(took):.1f} to {max(took):.1f} s")
     memory = [it for it in memory if all(it)]
     print("MiB on shards 0/1:", " ".join(f"{a}/{b}" for a, b in memory[:: len(memory) // 12 + 1]))
 
 
-main()
+if __name__ == "__main__":
+    main()

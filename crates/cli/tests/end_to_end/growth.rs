@@ -3,7 +3,8 @@
 use std::fs;
 
 use rustix::process::Signal;
-use tallyport_protocol::{SecretKey, ShardId};
+use tallyport::ports::Ports;
+use tallyport_protocol::{REPLICAS, SecretKey, ShardId};
 
 use crate::{
     amendments::{MANUAL, all_vote_in_epoch, console, party},
@@ -92,6 +93,48 @@ fn an_added_shard_is_fenced_halted_and_resumed_like_any_other() {
     scratch.json("amend --timeout 100 resume rebuilt/1.backup", 0);
     all_vote_in_epoch(&scratch, 4);
     scratch.json("transfer --from 0:1=1.00 --to 4:1=1.00", 0);
+    scratch.json("audit", 0);
+}
+
+#[test]
+fn an_added_shard_that_never_starts_is_resumed_from_its_genesis() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let (lost, amend) = (ShardId(1), "amend --timeout 100");
+    let ports = Ports::reserve(REPLICAS).unwrap();
+    // Nobody has these keys.
+    let named = (ports.first()..).take(REPLICAS).map(|port| {
+        let key = SecretKey::generate(&mut rand::rng()).public();
+        format!("--replica {key},127.0.0.1:{port},local")
+    });
+    let named = Vec::from_iter(named).join(" ");
+    scratch.json(&format!("amend add-shard {named} --propose add"), 0);
+    scratch.json("amend sign add", 0);
+    // Each run waits its whole timeout for the lost shard.
+    eventually("it is added", || {
+        scratch.run("amend --timeout 5 submit add");
+        scratch.json("amend show", 0)["epoch"] == 1
+    });
+    eventually("it is halted", || {
+        scratch.run("amend --timeout 30 halt 1");
+        scratch.json("amend show", 0)["epoch"] == 2
+    });
+    scratch.run("amend move 1 --to 1").exits(2).says("shard 1 is halted");
+
+    let rebuilt = scratch.json("archive rebuild --timeout 100 --shard 1 --out rebuilt", 0);
+    assert_eq!(rebuilt["shards"][0]["height"], 0);
+    party(&scratch, "operator", 0);
+    for seat in lost.replicas() {
+        scratch.json(&format!("amend new-replica {seat} --dir operator"), 0);
+    }
+    scratch.shell("rm -r operator/replicas/1-?/data").exits(0);
+    scratch.json("archive resume --dir operator rebuilt/1.backup --accept-loss-after 0", 0);
+    scratch.shell("mv operator/replicas/1-? tallyport-dev/replicas").exits(0);
+    lost.replicas().for_each(|id| scratch.replicas().restart(id).unwrap());
+    scratch.json(&format!("{amend} resume rebuilt/1.backup"), 0);
+    all_vote_in_epoch(&scratch, 3);
+    scratch.json(&format!("{amend} move 1 --to 1"), 0);
+    scratch.json("transfer --timeout 100 --from 0:1=1.00 --to 1:1=1.00", 0);
     scratch.json("audit", 0);
 }
 

@@ -1,13 +1,15 @@
 //! History stays on the shard that made it, and every reader finds it there after a cooperative has moved.
 
 use serde_json::{Value, json};
+use tallyport_client::unix_ms;
+use tallyport_protocol::ShardId;
 
 use crate::{
     gateway::{
         caller::Caller,
         keys::{new_gateway, uuid},
     },
-    harness::{OPENING, Scratch, eventually},
+    harness::{OPENING, Scratch, TWO_SHARDS, eventually},
 };
 
 /// Cooperative 1 lives on shards 1, 2, 0 and 1 again. Its homes remember four ids, so they forget some.
@@ -67,4 +69,38 @@ fn keys_absences_and_entries_of_every_earlier_home_are_found() {
     });
     scratch.json("archive verify --live", 0);
     scratch.json("audit", 0);
+}
+
+#[test]
+fn reports_of_later_periods_need_no_former_home() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --gateways 1 --in-format 2"));
+    let pay = |payee| {
+        scratch.json(&format!("transfer --timeout 100 --from 1:1=0.01 --to {payee}=0.01"), 0)
+    };
+    ["0:1", "1:2", "3:1"].into_iter().for_each(|it| _ = pay(it));
+    scratch.json("amend --timeout 100 format 3", 0);
+    scratch.json("amend --timeout 100 move 1 --to 0", 0);
+    // A block's date can be a little ahead of the clock, or behind it.
+    let from_ms = unix_ms() + 2_000;
+    eventually("the period has begun", || {
+        scratch.json("transfer --timeout 100 --from 0:5=0.01 --to 1:5=0.01", 0);
+        let entries = scratch.json("statement 1:5", 0)["entries"].take();
+        entries.as_array().unwrap().iter().any(|it| it["booked_ms"].as_u64() >= Some(from_ms))
+    });
+    pay("0:1");
+
+    ShardId(1).replicas().for_each(|it| scratch.replicas().kill(it).unwrap());
+    let (_process, fresh) = new_gateway(&scratch, "fresh");
+    let report = |route: &str| {
+        let path = format!("/v1/{route}from_ms={from_ms}");
+        eventually("it is answered", || fresh.get(&path).status == 200);
+        fresh.get(&path)
+    };
+    assert_eq!(report("positions?").is(200)["debits"], 1);
+    assert_eq!(
+        report("accounts/1:1/statement?balances=true&").is(200)["data"].as_array().unwrap().len(),
+        1
+    );
+    assert!(report("statement.csv?").text().contains("1:5"));
 }

@@ -48,7 +48,7 @@ fn insist(mut call: impl FnMut() -> Reply) -> Reply {
 }
 
 /// Sets its flag when it is dropped, so that a failure ends the other threads.
-struct Ending<'a>(&'a AtomicBool);
+pub struct Ending<'a>(pub &'a AtomicBool);
 
 impl Drop for Ending<'_> {
     fn drop(&mut self) {

@@ -14,7 +14,9 @@
 use std::{ops::Range, time::Duration};
 
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
-use tallyport_protocol::{CooperativeId, Entry, Era, Header, Jump, QUORUM, ReplicaId, ShardId};
+use tallyport_protocol::{
+    CooperativeId, Departure, Entry, Era, Header, Jump, QUORUM, ReplicaId, STAY_HEIGHTS, ShardId,
+};
 
 use crate::{Client, Error, Statement};
 
@@ -142,21 +144,27 @@ impl Client {
         self.with_jumps(shard, height, read).await
     }
 
-    /// The furthest date that a shard may have had by a statement's block. If a step back was not noted, that is any.
+    /// The furthest date by which a cooperative's entries from `since_ms` on may have been pruned, as of a statement's block.
     pub(super) async fn furthest_ms(
         &self,
-        shard: ShardId,
+        cooperative: CooperativeId,
         count: &Statement,
+        since_ms: u64,
     ) -> Result<u64, Error> {
-        Ok(self.most_of_falls(shard, count, |it| it.from.time_ms).await?.max(count.time_ms))
+        // A former home has gone on pruning by its own dates.
+        if Departure::before(&count.departures, since_ms).len() < count.departures.len() {
+            return Ok(u64::MAX);
+        }
+        let fallen_ms = self.most_of_falls(cooperative, count, |it| it.from.time_ms).await?;
+        Ok(fallen_ms.max(count.time_ms))
     }
 
-    /// A date before which every entry is booked that is itself dated before `date_ms`.
+    /// A date before which every entry is booked that a former home has, or that is itself dated before `date_ms`.
     ///
-    /// An entry is booked beyond its own date only while the booked date stands, at the plan's or after a step back.
+    /// An entry is booked beyond its own date only while the booked date stands: at the plan's, at an arrival's, or after a step back.
     pub(super) async fn booked_before_ms(
         &self,
-        shard: ShardId,
+        cooperative: CooperativeId,
         count: &Statement,
         calendar: &Calendar,
         date_ms: u64,
@@ -165,22 +173,26 @@ impl Client {
             to if to.time_ms < date_ms => calendar.floor_ms(to.height).max(to.booked_ms()),
             _ => 0,
         };
-        let planned_ms = self.network().planned_ms(shard).unwrap_or(0);
-        let stood_ms = self.most_of_falls(shard, count, stood_ms).await?;
-        Ok(date_ms.max(stood_ms.max(planned_ms).saturating_add(1)))
+        let planned_ms = self.network().planned_ms(self.home_at(cooperative, count)).unwrap_or(0);
+        let fallen_ms = self.most_of_falls(cooperative, count, stood_ms).await?;
+        let departed_ms = count.departures.iter().map(|it| it.last_ms);
+        let stood_ms = departed_ms.fold(planned_ms.max(fallen_ms), u64::max);
+        Ok(date_ms.max(stood_ms.saturating_add(1)))
     }
 
-    /// The greatest `figure` of the steps back before a statement's block, or 0. If one was not noted, that is any.
-    /// So it is after a move, since several shards' dates have had a say.
+    /// The shard that has given a cooperative's count.
+    fn home_at(&self, cooperative: CooperativeId, count: &Statement) -> ShardId {
+        self.network().stays(cooperative)[count.departures.len()].shard
+    }
+
+    /// The greatest `figure` of that shard's steps back before the count's block, or 0. If one was not noted, that is any.
     async fn most_of_falls(
         &self,
-        shard: ShardId,
-        &Statement { height, era, ref departures, .. }: &Statement,
+        cooperative: CooperativeId,
+        count @ &Statement { height, era, .. }: &Statement,
         figure: impl Fn(&Jump) -> u64,
     ) -> Result<u64, Error> {
-        if !departures.is_empty() {
-            return Ok(u64::MAX);
-        } else if era == Era::default() {
+        if era == Era::default() {
             return Ok(0);
         }
         let most = |jumps: &[&Jump]| {
@@ -188,7 +200,7 @@ impl Client {
             let are_all = falls.clone().fold(Era::default(), |era, _| era.next()) == era;
             if are_all { falls.map(|it| figure(it)).fold(0, u64::max) } else { u64::MAX }
         };
-        self.with_jumps(shard, height, most).await
+        self.with_jumps(self.home_at(cooperative, count), height % STAY_HEIGHTS, most).await
     }
 
     async fn with_jumps<T>(

@@ -7,10 +7,12 @@
 //! In an era it strides back from the end before it bisects. A recent date thus takes a few recent
 //! entries, and nothing from the archive. It reads only at round numbers where it can, so the next
 //! page's search finds the same entries at hand.
+//!
+//! A search begins after the [stays](Departure::before) that ended before its date, so it needs none of those shards.
 
 use std::ops::Range;
 
-use tallyport_protocol::Entry;
+use tallyport_protocol::{Departure, Entry};
 
 use super::{
     Selection,
@@ -50,7 +52,7 @@ impl Cut<'_> {
 pub(super) async fn stretches(
     sources: &Sources<impl Copies>,
     after: u64,
-    &Statement { latest, time_ms, .. }: &Statement,
+    count @ &Statement { latest, time_ms, .. }: &Statement,
     dates_ms: &Range<u64>,
     retained_ms: u64,
     furthest_ms: impl Future<Output = Result<u64, Error>>,
@@ -58,6 +60,7 @@ pub(super) async fn stretches(
     if *dates_ms == Selection::default().dates_ms {
         return Ok(vec![Stretch { after, until: latest }]);
     }
+    let after = after.max(departed_before(sources, count, dates_ms.start));
     // What was pruned is older than the oldest entry that is kept, unless time stepped back before that one.
     let hides_nothing = |oldest: Entry| {
         oldest.time_ms < dates_ms.start && (oldest.era <= after || retained_ms <= dates_ms.start)
@@ -80,16 +83,16 @@ pub(super) async fn stretches(
     }
 }
 
-/// The last entry up to `latest` that is booked before `time_ms`, or 0. Every entry that can have been pruned is booked before `pruned_ms`.
+/// The last entry of a count that is booked before `time_ms`, or 0. Every entry that can have been pruned is booked before `pruned_ms`.
 pub(super) async fn cursor(
     sources: &Sources<impl Copies>,
     calendar: &Calendar,
-    latest: u64,
+    count @ &Statement { latest, .. }: &Statement,
     time_ms: u64,
     pruned_ms: impl Future<Output = Result<u64, Error>>,
 ) -> Result<u64, Error> {
     let cut = Cut { time_ms, calendar: Some(calendar) };
-    match last_of_any_era(sources, cut, 0, latest, 1).await {
+    match last_of_any_era(sources, cut, departed_before(sources, count, time_ms), latest, 1).await {
         Err(error @ Error::TooOld { resume_after, .. }) if resume_after <= latest => {
             let found = last_of_any_era(sources, cut, resume_after, latest, 1).await?;
             if found > resume_after || pruned_ms.await? <= time_ms { Ok(found) } else { Err(error) }
@@ -98,7 +101,12 @@ pub(super) async fn cursor(
     }
 }
 
-/// The same among the entries that are kept, or up to `grain` entries before it. Searches for any dates read the same few entries.
+/// The last entry of the stays that ended before a date, or 0.
+fn departed_before(sources: &Sources<impl Copies>, count: &Statement, date_ms: u64) -> u64 {
+    Departure::before(&count.departures, date_ms).last().map_or(0, |it| it.count(sources.series))
+}
+
+/// Like [`cursor`], among the entries that are kept, or up to `grain` entries before it. Searches for any dates read the same few entries.
 pub(super) async fn near(
     sources: &Sources<impl Copies>,
     latest: u64,

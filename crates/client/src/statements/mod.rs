@@ -235,7 +235,12 @@ impl<C: Copies> Statements<C> {
         let count = self.client.statement(self.series, u64::MAX).await?;
         let time_ms = match kept.after < count.latest {
             true => self.sources.entry(kept.after + 1).await?.time_ms,
-            false => self.retained_ms(self.client.furthest_ms(self.sources.shard, &count).await?),
+            false => {
+                let departed = count.departures.iter().map(|it| it.last_ms.saturating_add(1));
+                let since_ms = departed.max().unwrap_or(0);
+                let furthest_ms = self.client.furthest_ms(self.cooperative(), &count, since_ms);
+                self.retained_ms(furthest_ms.await?).max(since_ms)
+            }
         };
         Ok((page, Some(Horizon { after: kept.after, time_ms })))
     }
@@ -258,7 +263,7 @@ impl<C: Copies> Statements<C> {
         after: u64,
         dates_ms: &Range<u64>,
     ) -> Result<Vec<dates::Stretch>, Error> {
-        let furthest_ms = self.client.furthest_ms(self.sources.shard, count);
+        let furthest_ms = self.client.furthest_ms(self.cooperative(), count, dates_ms.start);
         let retained_ms = self.retained_ms(count.time_ms);
         dates::stretches(&self.sources, after, count, dates_ms, retained_ms, furthest_ms).await
     }

@@ -65,13 +65,13 @@ impl<C: Copies> Statements<C> {
         for (cursor, date_ms) in cursors.iter_mut().zip([dates_ms.start, dates_ms.end]) {
             if date_ms <= closed_ms {
                 let pruned_ms = self.client.booked_before_ms(
-                    self.sources.shard,
+                    self.cooperative(),
                     &count,
                     &calendar,
                     retained_ms,
                 );
                 *cursor =
-                    dates::cursor(&self.sources, &calendar, latest, date_ms, pruned_ms).await?;
+                    dates::cursor(&self.sources, &calendar, &count, date_ms, pruned_ms).await?;
             }
         }
         let ([after, until], is_over) = (cursors, dates_ms.end <= closed_ms);
@@ -86,8 +86,10 @@ impl<C: Copies> Statements<C> {
         let needs_jumps = match count.switch {
             // The cooperative has had no period before format 3.
             Some(switch) if switch.date_ms == 0 => false,
-            // What its present shard's date has done says nothing of its first.
-            Some(_) if !count.departures.is_empty() => true,
+            // Its first shard's jumps bear only on the dates which that shard had reached.
+            Some(_) if let Some(first) = count.departures.first() => {
+                [dates_ms.start, dates_ms.end].iter().any(|it| (1..=first.last_ms).contains(it))
+            }
             None if !is_credible(count.time_ms, own_ms) => true,
             _ => self.has_stepped_back(&count, dates_ms).await?,
         };

@@ -8,8 +8,12 @@ use std::{
 
 use futures::future::try_join_all;
 use tallyport_protocol::{Entry, REPLICAS, ReplicaId, Series, ShardId, wire::MAX_EXTRACTS};
+use tokio::sync::OwnedMutexGuard;
 
-use super::{Mark, Order, Shelf, Step, turns::Turns};
+use super::{
+    Mark, Order, Shelf, Step,
+    turns::{Silence, Turns},
+};
 use crate::{Client, Error, Ration, clock::Moment};
 
 /// How many single entries are remembered from earlier searches. They take about 4 MB.
@@ -75,7 +79,7 @@ impl Copies for () {
 
 pub(super) struct Sources<C> {
     client: Client,
-    series: Series,
+    pub series: Series,
     pub shard: ShardId,
     pub copies: C,
     memory: Mutex<Memory>,
@@ -135,14 +139,21 @@ impl<C: Copies> Sources<C> {
     }
 
     async fn remember_some(&self, after: u64, until: u64) -> Result<Vec<Entry>, Error> {
-        let mut turn = None;
+        let (asked, mut turn) = (self.now(), None::<OwnedMutexGuard<Silence>>);
         loop {
             let mut entries = self.memory().shelf.consecutive(after, until);
             let reached = after + entries.len() as u64;
             if reached == until {
                 return Ok(entries);
-            } else if turn.is_some() {
-                let rest = self.consecutive(reached, until).await?;
+            } else if let Some(silence) = turn.as_deref_mut() {
+                if let Some((_, shard)) = silence.filter(|&(at, _)| asked < at) {
+                    return Err(Error::Unavailable(shard));
+                }
+                let rest = self.consecutive(reached, until).await;
+                if let Err(Error::Unavailable(shard)) = rest {
+                    *silence = Some((self.now(), shard));
+                }
+                let rest = rest?;
                 self.keep(&rest);
                 entries.extend(rest);
                 return Ok(entries);

@@ -13,6 +13,7 @@ mod inspection;
 mod keeping;
 mod keys;
 mod lapses;
+mod loads;
 mod long_proofs;
 mod moves;
 mod outages;

@@ -1,12 +1,16 @@
 //! Whose word counts for a cooperative that has moved.
 
-use tallyport_client::Error;
+use futures::future::join_all;
+use tallyport_client::{Config, Error};
 use tallyport_protocol::{
-    AccountId, Amendment, Change, CooperativeId, Header, Outcome, QUORUM, REPLICAS, Reason,
-    STAY_HEIGHTS, ShardId, Signed, SignedRequest, Stamp, term,
+    AccountId, Amendment, Change, CooperativeId, CountProof, Departure, Header, Outcome, QUORUM,
+    REPLICAS, Reason, Resident, STAY_HEIGHTS, Salt, ShardId, Signed, SignedRequest, Stamp,
+    merkle::Place,
+    term,
+    wire::Excerpt,
     wire::{ToClient, ToReplica},
 };
-use tokio::spawn;
+use tokio::{spawn, time::Instant};
 
 use crate::{
     epochs::{founding, key},
@@ -128,4 +132,82 @@ async fn an_id_was_never_decided_only_if_a_quorum_of_every_home_says_so_of_the_p
     }
     deny(second, before + 1, QUORUM);
     assert!(matches!(call.await.unwrap(), Err(Error::NeverDecided(_))));
+}
+
+const DAY_MS: u64 = 86_400_000;
+const LEFT_MS: u64 = 20_000 * DAY_MS;
+
+/// The mover left at [`LEFT_MS`] with ten entries. So many days later it has `entries`, and its new home has kept none of those.
+/// Its former home says the same of its own, unless it is down.
+fn long_after_a_move(days: u64, entries: u64, is_former_down: bool) -> Stage {
+    let stage = stage();
+    let genesis = stage.shards.ledger(HOME, 0);
+    let certificate = stage.shards.certify(genesis.header().clone()).certificate;
+    let leaf = genesis.prove_entry_count(MOVER, &certificate).unwrap().resident;
+    move_to(&stage, NEW_HOME);
+    let departures = vec![Departure { entries: 10, notices: 0, height: 9, last_ms: LEFT_MS }];
+    let resident = Resident { entries, departures, ..leaf };
+    let tree = Resident::tree([resident.clone()].into_iter(), Salt::default());
+    let (network, time_ms) = (stage.client.network().clone(), LEFT_MS + days * DAY_MS);
+    let header = Header {
+        shard: NEW_HOME,
+        height: 5,
+        view: term::first_view(network.term_epoch(NEW_HOME)) + 5,
+        time_ms,
+        stamp: Stamp::under(&network),
+        residents: tree.root(),
+        ..genesis.header().clone()
+    };
+    let certified =
+        Shards { network, ..stage.shards.clone() }.certify(header.booked_after(time_ms, 0));
+    let place = Place { position: tree.position(0) as u32, path: tree.path(0) };
+    let latest = CountProof { certified, resident, place };
+    stage.script(move |replica, message| {
+        let &ToReplica::Entries(serial, request) = message else { return None };
+        let excerpt = Excerpt { latest: latest.clone(), extracts: Vec::new() };
+        match replica.shard {
+            HOME => (!is_former_down).then_some(ToClient::EntriesGone(serial, 10)),
+            _ if (10..entries).contains(&request.after) => {
+                Some(ToClient::EntriesGone(serial, entries))
+            }
+            _ => Some(ToClient::Entries(serial, excerpt.into())),
+        }
+    });
+    stage
+}
+
+/// The cursors of a day, counted from the move, and how many stretches of entries are dated in it.
+async fn day(stage: &Stage, day: u64) -> Result<(u64, u64, usize), Error> {
+    let statements = stage.client.statements(MOVER, ()).unwrap();
+    let dates_ms = LEFT_MS + day * DAY_MS..LEFT_MS + (day + 1) * DAY_MS;
+    let period = statements.period_as_seen(&dates_ms).await?;
+    Ok((period.after, period.until, statements.stretches(0, &dates_ms).await?.len()))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cooperative_whose_entries_are_all_pruned_has_its_recent_days_after_a_move() {
+    for entries in [10, 14] {
+        let stage = long_after_a_move(5_000, entries, false);
+        assert_eq!(day(&stage, 4_999).await.unwrap(), (entries, entries, 0));
+        assert!(matches!(day(&stage, 0).await, Err(Error::TooOld { .. })));
+    }
+    // The new home may have pruned entries of that day.
+    let stage = long_after_a_move(5_000, 14, false);
+    assert!(matches!(day(&stage, 1).await, Err(Error::TooOld { .. })));
+}
+
+#[tokio::test(start_paused = true)]
+async fn days_after_a_move_need_no_former_home() {
+    let stage = long_after_a_move(3, 10, true);
+    assert_eq!(day(&stage, 1).await.unwrap(), (10, 10, 0));
+    assert!(matches!(day(&stage, 0).await, Err(Error::Unavailable(HOME))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn reports_that_do_need_a_silent_former_home_fail_together() {
+    let stage = long_after_a_move(3, 10, true);
+    let (statements, began) = (stage.client.statements(MOVER, ()).unwrap(), Instant::now());
+    let reports = join_all((0..18).map(|_| statements.period_as_seen(&(0..LEFT_MS)))).await;
+    assert!(reports.iter().all(|it| matches!(it, Err(Error::Unavailable(HOME)))));
+    assert!(began.elapsed() < 2 * Config::default().deadline, "{:?}", began.elapsed());
 }

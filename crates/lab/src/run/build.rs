@@ -24,6 +24,7 @@ use crate::{
     check::{Kind, Verdict},
     faults::REPLICAS,
     history::Record,
+    moves::Move,
     size::Size,
 };
 
@@ -89,13 +90,14 @@ impl Subject {
         Ok(self.outline()?.id)
     }
 
-    /// The network's size, which must have been generated.
+    /// The size with which the network began, which must have been generated. So a workload is the same after it has grown.
     pub fn size(&self) -> Result<Size> {
         let Outline { opening, cooperatives, replicas, .. } = self.outline()?;
         let (accounts_per_cooperative, opening_balance) = (opening.accounts_per_cooperative)
             .zip(opening.balance)
             .context("a workload needs a network whose accounts were generated")?;
-        let shards = (replicas.len() / usize::from(REPLICAS)).try_into()?;
+        let founding = self.own.as_ref().map(|it| it.network().first().shards().len());
+        let shards = founding.unwrap_or(replicas.len() / usize::from(REPLICAS)).try_into()?;
         let cooperatives = cooperatives.len().try_into()?;
         let size = Size { shards, cooperatives, accounts_per_cooperative, opening_balance };
         self.own.iter().try_for_each(|folder| check_fits(&size, folder)).map(|()| size)
@@ -103,6 +105,12 @@ impl Subject {
 
     pub(super) fn timing(&self) -> Option<Timing> {
         self.own.as_ref().map(|folder| folder.network().timing().clone())
+    }
+
+    /// Where its cooperatives have gone. Another build's are taken to have stayed.
+    pub(super) async fn moves(&self) -> Result<Vec<Move>> {
+        let Some(folder) = &self.own else { return Ok(Vec::new()) };
+        survey::moves(&survey::auditor(folder, Heights::default())?).await
     }
 
     /// The balances after a history, or else the violation that they cannot be had. It may write in

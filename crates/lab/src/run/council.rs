@@ -2,10 +2,10 @@
 //!
 //! The two newcomers of the `amendments` schedule are outside the trace, so it checks their accounts itself, and the checker sees the rest.
 
-use std::{path::Path, process::Command, time::Duration};
+use std::{collections::VecDeque, path::Path, process::Command, time::Duration};
 
 use anyhow::{Context, Result, ensure};
-use serde::Serialize;
+use serde::{Deserialize, Serialize};
 use tallyport_protocol::REPLICAS;
 use tokio::{
     task::spawn_blocking,
@@ -36,6 +36,14 @@ pub struct Act {
     until_us: u64,
 }
 
+/// What it reads of a command's answer.
+#[derive(Deserialize)]
+struct Answer {
+    /// Those that `amend plan` proposes. They run next.
+    #[serde(default)]
+    commands: Vec<String>,
+}
+
 pub struct Council<'a> {
     pub stage: &'a Stage,
     pub binary: &'a Path,
@@ -59,13 +67,17 @@ impl Council<'_> {
             let mut acts = Vec::new();
             for (at_us, commands) in self.rounds(duration_us) {
                 sleep_until(clock.instant(at_us)).await;
-                for command in commands {
+                let mut commands = VecDeque::from(commands);
+                while let Some(command) = commands.pop_front() {
                     // A replica that retires takes its figures with it.
                     census::pids(self.stage.folder().path())
                         .into_iter()
                         .for_each(|it| self.meter.look_at(it));
                     let from_us = clock.now_us();
-                    self.run(&command).await.with_context(|| format!("`tallyport {command}`"))?;
+                    let answer = self.run(&command).await;
+                    let Answer { commands: planned } =
+                        answer.with_context(|| format!("`tallyport {command}`"))?;
+                    planned.iter().rev().for_each(|it| commands.push_front(format!("amend {it}")));
                     // The auditor has no link meanwhile, and every address that it knows may go.
                     self.stage.folder().reread_amendments()?;
                     acts.push(Act { command, from_us, until_us: clock.now_us() });
@@ -114,17 +126,22 @@ impl Council<'_> {
         commands
     }
 
-    async fn run(&self, arguments: &str) -> Result<()> {
+    async fn run(&self, arguments: &str) -> Result<Answer> {
         let mut command = Command::new(self.binary);
         command
             .args(arguments.split(' '))
-            .args(["--timeout", if self.agenda.is_empty() { "60" } else { "600" }, "--dir"])
+            .args([
+                "--timeout",
+                if self.agenda.is_empty() { "60" } else { "600" },
+                "--json",
+                "--dir",
+            ])
             .arg(self.stage.folder().path());
         let output = spawn_blocking(move || command.output()).await??;
         let said =
             || String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat()).into_owned();
         ensure!(output.status.success(), "{}", said());
-        Ok(())
+        Ok(serde_json::from_slice(&output.stdout)?)
     }
 
     /// Takes the newcomers' accounts out of the final balances, and checks them.

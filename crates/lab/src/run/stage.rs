@@ -113,12 +113,13 @@ pub fn clear_data(network: &Path) {
     }
 }
 
-/// Checks that a network has the shards and the cooperatives of a trace.
+/// Checks that a network has the cooperatives of a trace, and began with its shards.
 pub fn check_fits(size: &Size, folder: &NetworkFolder) -> Result<()> {
     let network = folder.network();
-    let placed = |c| network.shard_of(CooperativeId(c)) == size.shard_of(c).map(ShardId);
+    let placed = |c| network.home_in(CooperativeId(c), 0) == size.shard_of(c).map(ShardId);
     ensure!(
-        network.shards().len() == usize::from(size.shards) && (0..=size.cooperatives).all(placed),
+        network.first().shards().len() == usize::from(size.shards)
+            && (0..=size.cooperatives).all(placed),
         "the trace is for {} shards and {} cooperatives, and the network in {} differs",
         size.shards,
         size.cooperatives,

@@ -68,6 +68,18 @@ fn a_shard_is_added_and_cooperatives_move_to_it_under_load() {
 }
 
 #[test]
+fn a_network_grows_under_load_by_the_plans_own_moves() {
+    let (bench, load) = (Bench::new(), "--workload uniform --rate 100 --seconds 12 --follow-feeds");
+    let (_, evidence) =
+        bench.clean_run(&format!("{SMALL} {load} --amend plan,--shards,4,--seconds,2"));
+    // Which cooperatives move depends on what a busy machine decides in those seconds.
+    let acts = fs::read_to_string(bench.path("out/amendments.jsonl")).unwrap();
+    assert!(acts.contains("amend add-shard --count 2"), "{acts}");
+    let moved = acts.lines().filter_map(|it| it.split_once("amend move ")?.1.split_once(" --to"));
+    assert_eq!(moved.flat_map(|it| it.0.split(' ')).count(), evidence.moves.len(), "{acts}");
+}
+
+#[test]
 fn gateways_that_coalesce_wakeups_answer_every_call() {
     let coalescing = "--block-interval-ms 60";
     let load = "--workload clearing --rate 150 --seconds 3 --follow-feeds";

@@ -260,9 +260,12 @@ impl Books {
         copying: &Copying,
     ) {
         let (own, summary) = (&self.cooperatives[slot], block.accounts.summary(slot));
-        let height = block.parent.height;
-        let departure =
-            Departure { entries: own.entries.count, notices: own.notices.count, height };
+        let departure = Departure {
+            entries: own.entries.count,
+            notices: own.notices.count,
+            height: block.parent.height,
+            last_ms: self.furthest_ms.max(block.parent.time_ms).max(block.parent.booked_ms()),
+        };
         let offer = block.before.standing.offer_of(id);
         let handover = Handover {
             tables: tables_digest(own, summary),

@@ -332,6 +332,16 @@ fn a_destination_books_nothing_before_the_sources_last_block() {
 }
 
 #[test]
+fn a_departure_names_the_furthest_date_that_its_shard_has_had() {
+    let mut world = copied();
+    world
+        .play("wait 864000000 \n block 1 \n rewind 864000000 \n block 1 \n wait 600000")
+        .finish_move(1);
+    let departures = world.ledgers[2].departures(ONE);
+    assert!(departures[0].last_ms.abs_diff(world.now_ms + 863_400_000) < 10_000, "{departures:?}");
+}
+
+#[test]
 fn it_declines_a_move_that_would_end_its_other_cooperatives_days_early() {
     let mut world = copied();
     world.play("wait 3600000 \n block 1 \n rewind 3600000").begin_pause();

@@ -1,7 +1,8 @@
 //! `tallyport status`: a line for each shard, and in it a mark for each replica.
 //!
 //! A shard is serving if it has a [pulse](tallyport_client::Client::pulse). The marks are the
-//! replicas' own words. What `--timeout` cuts short is unknown.
+//! replicas' own words. What `--timeout` cuts short is unknown. With the auditor's key it then watches the
+//! serving shards for a moment, to name their busiest cooperatives.
 
 use std::{collections::BTreeSet, iter::zip, path::PathBuf, time::Duration};
 
@@ -12,11 +13,12 @@ use futures::{
     future::{join, join_all},
     stream::FuturesUnordered,
 };
-use indicatif::HumanDuration;
+use indicatif::{HumanCount, HumanDuration};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tallyport_client::{
-    Pulse,
+    Pulse, ShardLoad,
     health::{ShardHealth, TURNED_AWAY, is_clock_wrong, is_date_wrong, survey},
 };
 use tallyport_net::names;
@@ -30,6 +32,9 @@ use crate::{
     programs,
     session::{self, Session},
 };
+
+/// For how long the load is watched.
+const WATCH: Duration = Duration::from_secs(1);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -71,7 +76,8 @@ pub async fn run(args: Args) -> Result<Answer> {
     let session = Session::open(&args.session)?;
     // A slow name must not use up the time in which a replica has to answer.
     let has_names = timeout(session.timeout, resolve_names(&session)).await.is_ok();
-    let client = match session.only.or_else(|| session.folder.stand_in_for_auditor()) {
+    let stand_in = session.only.or_else(|| session.folder.stand_in_for_auditor());
+    let client = match stand_in {
         Some(cooperative) => session.connect_as(cooperative)?,
         None => session.connect_as_auditor()?,
     };
@@ -113,7 +119,13 @@ pub async fn run(args: Args) -> Result<Answer> {
         0 => (Verdict::Success, "Up"),
         _ => (Verdict::Unknown, "Unknown"),
     };
+    let watched = zip(&shards, &pulses).filter(|&it| stand_in.is_none() && is_serving(network, it));
+    let watched = Vec::from_iter(watched.map(|(it, _)| it.shard));
+    let loads = timeout(session.patience(), client.loads(watched.clone(), WATCH)).await;
+    let loads = loads.unwrap_or_default();
+    let loads = Vec::from_iter(watched.iter().filter_map(|&it| loads.of_shard(network, it)));
     let json = json!({
+        "loads": loads,
         "network": network.id(),
         "epoch": network.epoch(),
         "currency": network.bylaws().currency,
@@ -150,6 +162,7 @@ pub async fn run(args: Args) -> Result<Answer> {
     let answer = Answer::new(verdict, headline, json)
         .paragraph(table("rrll", &rows))
         .paragraph(format!("  {voting} voting   {behind} catching up   {silent} not answering"))
+        .paragraph(busiest(&loads))
         .paragraph(programs::overview(network, &shards))
         .paragraph(wrong_clocks(network, &shards, &pulses));
     equivocation::report(answer, &shards, args.proofs.as_deref())
@@ -234,6 +247,24 @@ fn row(
     };
     let height = shard.height().map_or("-".to_owned(), |height| height.to_string());
     [shard.shard.to_string(), height, Vec::from_iter(marks).join(" "), remark.to_string()]
+}
+
+/// Names the busiest cooperatives of each shard that has any traffic.
+fn busiest(loads: &[ShardLoad]) -> String {
+    let row = |ShardLoad { shard, legs_per_s, busiest }: &ShardLoad| {
+        let mut named = busiest.iter().map(|it| {
+            format!(
+                "{} ({:.0}%)",
+                it.cooperative,
+                100.0 * it.legs_per_s as f64 / *legs_per_s as f64
+            )
+        });
+        [shard.to_string(), HumanCount(*legs_per_s).to_string(), named.join(", ")]
+    };
+    let heading = ["shard", "legs a second", "busiest cooperatives"].map(str::to_owned);
+    let rows = loads.iter().filter(|it| it.legs_per_s > 0).map(row);
+    let rows = Vec::from_iter([heading].into_iter().chain(rows));
+    if rows.len() > 1 { table("rrl", &rows) } else { String::new() }
 }
 
 /// Names each shard whose date, and each replica whose clock, is far from this machine's.

@@ -108,7 +108,8 @@ pub struct RunArgs {
     /// Have every cooperative follow its feed, and check what the feeds say
     #[arg(long)]
     follow_feeds: bool,
-    /// Run `tallyport amend` with these arguments, parted by spaces or commas, such as "add-shard". Several run in turn, from a fifth of the way in
+    /// Run `tallyport amend` with these arguments, parted by spaces or commas, such as "add-shard". Several run in turn, from a fifth of the way in.
+    /// After "plan", the commands that it proposes run too
     #[arg(long, value_name = "ARGUMENTS", conflicts_with_all = ["dir", "build", "drill", "flood"])]
     amend: Vec<String>,
 }

@@ -70,7 +70,7 @@ pub async fn merge(subject: &Subject, merge: &Merge, progress: impl Fn(&str)) ->
     let (opening, clock_error_us) =
         (opening.unwrap_or(Opening::Generated(size)), u64::from(*clock_error_ms) * 1_000);
     let evidence = Evidence {
-        moves: Vec::new(),
+        moves: subject.moves().await?,
         trace,
         opening,
         history,

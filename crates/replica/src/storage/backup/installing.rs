@@ -102,6 +102,9 @@ impl Installer {
         } else if !is_named {
             identity.claim(disk, &history).await?;
         }
+        if backup.is_of_genesis() {
+            return recovery::mark_format(disk, network.format()).await;
+        }
         let Certified { header: base, certificate } =
             backup.base(network, rng).ok_or(Error::ForeignData)?;
         recovery::mark_format(disk, base.format().max(format::FIRST)).await?;

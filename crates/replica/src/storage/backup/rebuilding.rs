@@ -3,6 +3,8 @@
 //! Several stores may be read together, and fill each other's gaps. Each snapshot is checked against
 //! its certified header and rolled forward as far as the shipments go. The one that gets [furthest](Rank) is
 //! taken, and of those the oldest, since executing more blocks recovers more history.
+//!
+//! An added shard's genesis follows from its amendment, so a backup of that has an empty snapshot.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -61,6 +63,22 @@ pub struct Findings {
     pub latest: Option<Header>,
     /// The names of the objects that prove nothing.
     pub spoiled: Vec<String>,
+}
+
+impl Rebuilt {
+    /// The state of a shard that was added, before its first block.
+    pub fn of_added_shard(network: &Arc<Network>, shard: ShardId) -> Option<Self> {
+        let ledger = added_genesis(network, shard)?;
+        let begun = ledger.catalog().summaries().next_back()?.clone();
+        let (snapshot, shipments, jumps) = Default::default();
+        let backup = Backup { shard, snapshot, shipments, jumps };
+        Some(Self { ledger, backup, first_segment: 0, begun })
+    }
+}
+
+fn added_genesis(network: &Arc<Network>, shard: ShardId) -> Option<Ledger> {
+    network.addition_of(shard)?;
+    Ledger::genesis(network.clone(), shard, None).ok()
 }
 
 impl Findings {
@@ -169,7 +187,15 @@ impl Backup {
 
     /// The state that it leads to, unless some of it proves nothing.
     pub fn state(&self, network: &Arc<Network>, rng: &mut impl CryptoRng) -> Option<Ledger> {
+        if self.is_of_genesis() {
+            return added_genesis(network, self.shard);
+        }
         Some(self.replay(network, rng, drop)?.ledger())
+    }
+
+    /// Whether it has nothing that a replica does not know without it.
+    pub(super) fn is_of_genesis(&self) -> bool {
+        self.snapshot.is_empty() && self.shipments.is_empty()
     }
 
     /// The block of its snapshot. It has the history only of those that follow.

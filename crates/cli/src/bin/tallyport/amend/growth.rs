@@ -15,6 +15,9 @@ use crate::{
     session::Session,
 };
 
+/// The most shards that one command adds.
+pub const MOST_ADDED: u16 = 64;
+
 #[derive(clap::Args)]
 pub struct Args {
     /// Each of its seven replicas, in the order of their seats. Its operator makes the key with `new-replica`
@@ -23,7 +26,7 @@ pub struct Args {
     replicas: Vec<Named>,
     /// How many shards `dev` is to add
     #[arg(long, default_value_t = 1, conflicts_with = "replicas", value_name = "N")]
-    #[arg(value_parser = clap::value_parser!(u16).range(1..=64))]
+    #[arg(value_parser = clap::value_parser!(u16).range(1..=i64::from(MOST_ADDED)))]
     count: u16,
 }
 

@@ -3,10 +3,12 @@
 //! | File | Is about |
 //! |---|---|
 //! | This one | The way of a proposal: it is made, shown, signed and submitted |
+//! | `balancing` | The moves that even the shards' loads out |
 //! | `changes` | The flags of each change |
 //! | `formats` | Whether the replicas can run a new format |
 //! | `growth` | Adding shards |
 //! | `moves` | Moving cooperatives to another shard |
+//! | `plan` | Proposing shards and moves for the load that there is |
 //! | `rekey` | A cooperative's change of its own key, which needs its recovery key and not the council |
 //! | `resumes` | Halting a lost shard, and resuming it |
 //! | `seats` | Replacing a replica |
@@ -14,11 +16,13 @@
 //! | `supply` | Issuing and redeeming, which need the settlement agent and not the council |
 //! | `words` | Motions in plain words |
 
+mod balancing;
 mod changes;
 mod formats;
 mod growth;
 mod key_room;
 mod moves;
+mod plan;
 mod rekey;
 mod resumes;
 mod seats;
@@ -63,6 +67,8 @@ pub struct Args {
 enum Command {
     #[command(flatten)]
     Change(Wish),
+    /// Watch the load, and print the commands that would balance it. It changes nothing
+    Plan(plan::Args),
     /// Replace a replica of a running `dev` network with a new one, which has a new key and port
     ReplaceReplica {
         /// Its seat. Several may be given, if each is of another shard
@@ -136,6 +142,7 @@ pub async fn run(Args { session, propose, command }: Args) -> Result<Answer> {
         (Command::Change(wish), None) => enact_wish(&open()?, &wish).await,
         (Command::Issue(args), _) => supply::run(session, args, Transfer::issue).await,
         (Command::Redeem(args), _) => supply::run(session, args, Transfer::redemption).await,
+        (Command::Plan(args), _) => plan::run(&open()?, &args).await,
         (Command::Rekey(args), _) => rekey::run(&open()?, args).await,
         (Command::ReplaceReplica { seats }, _) => seats::replace(&open()?, seats).await,
         (Command::NewReplica { seat }, _) => seats::new_replica(&open()?, seat),

@@ -30,7 +30,7 @@ use tallyport::durable;
 use tallyport_archive::{Archive, ArchiveError, StoreFailure, history::has_unended};
 use tallyport_client::PULSE_PATIENCE;
 use tallyport_ledger::Ledger;
-use tallyport_protocol::{Header, Network, Receipt, ShardId, format, term::Rank};
+use tallyport_protocol::{CooperativeId, Header, Network, Receipt, ShardId, format, term::Rank};
 use tallyport_replica::backup::{Findings, Rebuilt};
 
 use super::{
@@ -91,6 +91,10 @@ pub async fn run(args: Args) -> Result<Answer> {
             absent.extend(is_empty(&archive).await?.then_some(shard));
         }
         vanished.retain(|it| absent.contains(it));
+        // A shard that has had no cooperative has nothing to lose by a mistyped location.
+        let network = session.network();
+        let all = (0..network.manifest().cooperatives.len() as u32).map(CooperativeId);
+        absent.retain(|&shard| all.clone().any(|it| network.has_lived_on(shard, it)));
         if let Some(location) = args.archive.get(place) {
             check_location(location, &absent, &shards)?;
         }
@@ -112,7 +116,8 @@ pub async fn run(args: Args) -> Result<Answer> {
         let archives = Vec::from_iter(stores.iter().map(archive));
         let mut findings = Findings::of(&archives, &mut rand::rng()).await?;
         findings.spoiled.iter().for_each(|name| warn(format!("{name} is spoiled")));
-        let Some(rebuilt) = findings.rebuilt.take() else {
+        let genesis = || Rebuilt::of_added_shard(network.latest(), shard);
+        let Some(rebuilt) = findings.rebuilt.take().or_else(genesis) else {
             return Ok(refusal(&[format!("No store has a sound snapshot of shard {shard}.")]));
         };
         let reached @ Rank { height, .. } = Rank::of(rebuilt.ledger.header());
@@ -377,13 +382,16 @@ fn publish(network: &Network, lost: &[Lost], accepted: &[String], out: &Path) ->
             "No store has {} of its history.",
             count(*missing_segments as usize, "segment")
         );
+        let dated = match height {
+            0 => "which is its genesis".to_owned(),
+            _ => format!("dated {}", date(time_ms)),
+        };
         answer = answer
             .paragraph(format!(
-                "Shard {shard} reached block {height}, dated {}.\n\
+                "Shard {shard} reached block {height}, {dated}.\n\
                  It may have certified later blocks that reached no store and no other shard. Going on\n\
                  would reverse their commits, and their ids could be decided again. Before that, ask each\n\
-                 cooperative whether it has seen a later entry, or holds a later receipt:",
-                date(time_ms)
+                 cooperative whether it has seen a later entry, or holds a later receipt:"
             ))
             .paragraph(table("rr", &Vec::from_iter([heading].into_iter().chain(rows))))
             .paragraph(if *missing_segments > 0 { &gone } else { "" })
