@@ -85,7 +85,9 @@ impl Client {
         let (clock, own) = (&self.shared.clock, self.height_of(id));
         // Its own height goes back if it learns of a resume meanwhile.
         let seen = move || own.min(self.height_of(id)).max(height);
-        let deadline = clock.elapsed().saturating_add(self.deadline);
+        let may_be_moving = network.copy_of(id).is_some() || network.stays(id).len() > 1;
+        let began = clock.elapsed();
+        let deadline = began.saturating_add(self.deadline);
         let ask = |replica| async move {
             while clock.elapsed() < deadline && !self.network.has_moved_since(id, epoch) {
                 let asked = clock.elapsed();
@@ -93,6 +95,8 @@ impl Client {
                     match self.start(|core, now| core.is_unused(now, replica, key, ROUND)).await {
                         Ok(its) if network.height_in(id, epoch, its) >= seen() => return true,
                         Ok(_) => clock.elapsed() + LAG_PAUSE,
+                        // Neither shard says yes during a handover.
+                        Err(_) if may_be_moving => asked + (asked - began).clamp(LAG_PAUSE, ROUND),
                         Err(_) => asked + ROUND,
                     };
                 clock.sleep_until(again).await;

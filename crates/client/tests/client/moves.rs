@@ -3,8 +3,9 @@
 use futures::future::join_all;
 use tallyport_client::{Config, Error};
 use tallyport_protocol::{
-    AccountId, Amendment, Change, CooperativeId, CountProof, Departure, Header, Outcome, QUORUM,
-    REPLICAS, Reason, Resident, STAY_HEIGHTS, Salt, ShardId, Signed, SignedRequest, Stamp,
+    AccountId, Amendment, Change, CooperativeId, CountProof, Departure, Finality, Header, Outcome,
+    QUORUM, REPLICAS, Reason, Resident, STAY_HEIGHTS, Salt, ShardId, Signed, SignedRequest, Stamp,
+    leaders,
     merkle::Place,
     term,
     wire::Excerpt,
@@ -15,7 +16,7 @@ use tokio::{spawn, time::Instant};
 use crate::{
     epochs::{founding, key},
     shards::{Block, Shards},
-    stage::{HOME, Stage, still_waits},
+    stage::{HOME, Stage, pass, still_waits},
 };
 
 const MOVER: CooperativeId = CooperativeId(0);
@@ -132,6 +133,50 @@ async fn an_id_was_never_decided_only_if_a_quorum_of_every_home_says_so_of_the_p
     }
     deny(second, before + 1, QUORUM);
     assert!(matches!(call.await.unwrap(), Err(Error::NeverDecided(_))));
+}
+
+/// A gateway asks this before it takes each signature of a co-paid transfer.
+#[tokio::test(start_paused = true)]
+async fn the_question_whether_an_id_is_unused_waits_no_longer_than_the_handover() {
+    for does_source_decline in [false, true] {
+        let stage = stage();
+        let (client, key) = (stage.client.clone(), stage.transfer(&[3]).request.key);
+        amend(&stage, Change::Copy { cooperative: MOVER, to: NEW_HOME });
+        let (network, shards, began) =
+            (stage.network.clone(), stage.shards.clone(), Instant::now());
+        let genesis = shards.ledger(NEW_HOME, 0).header().clone();
+        stage.script(move |replica, message| match *message {
+            ToReplica::Lead(serial) if replica.shard == NEW_HOME => {
+                let first = term::first_view(network.term_epoch(NEW_HOME));
+                let view =
+                    (first + 1..).find(|&it| leaders::leader(NEW_HOME, it) == replica.index)?;
+                let header = Header {
+                    height: view - first,
+                    view,
+                    stamp: Stamp::under(&network),
+                    ..genesis.clone()
+                };
+                let certified =
+                    Shards { network: network.latest().clone(), ..shards.clone() }.certify(header);
+                Some(ToClient::Led(serial, Finality { ancestors: Vec::new(), certified }.into()))
+            }
+            ToReplica::IsUnused(serial, _) if replica.shard == HOME => {
+                does_source_decline.then_some(ToClient::Unavailable(serial))
+            }
+            // The cooperative arrives after 300 ms.
+            ToReplica::IsUnused(serial, _) if began.elapsed().as_millis() < 300 => {
+                Some(ToClient::Unavailable(serial))
+            }
+            ToReplica::IsUnused(serial, _) => Some(ToClient::Unused(serial, 9)),
+            _ => None,
+        });
+        let call = spawn(async move { client.is_unused(key).await });
+        pass(50).await;
+        amend(&stage, Change::Move { cooperative: MOVER });
+        stage.say(HOME.replica(0), ToClient::Witnessed);
+        assert!(call.await.unwrap());
+        assert!(began.elapsed().as_millis() < 600, "{:?}", began.elapsed());
+    }
 }
 
 const DAY_MS: u64 = 86_400_000;
