@@ -101,7 +101,7 @@ impl<'a> Operators<'a> {
         let credentials = self.folder.credentials().unwrap();
         let (links, _answers) = tcp::client(self.folder.network().clone(), &credentials);
         for id in self.folder.replicas() {
-            questions.iter().for_each(|it| _ = links.send(Peer::Replica(id), encode(it).into()));
+            questions.iter().for_each(|it| links.send(Peer::Replica(id), encode(it).into()));
         }
         tokio::time::sleep(Duration::from_secs(1)).await;
     }
