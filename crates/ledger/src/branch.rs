@@ -250,13 +250,15 @@ impl<'a> Branch<'a> {
             shelf_life: ShelfLife { until_ms: u64::MAX, lease_view: u64::MAX },
         };
         let leader = leaders::leader(parent.shard, view);
-        let bodies = || Request::digests(network, inputs.requests().map(|it| &it.request));
+        let bodies = || inputs.request_digests(network);
         let run = || {
             let ((), digests) = threads.join(|| execution.prefetch(&inputs), bodies);
             execution.run(parent, leader, &inputs, &digests);
         };
-        let beside = || threads.join(|| cosigned.check(network, parent.shard), || inputs.digest());
-        let ((), ((), inputs_digest)) = threads.join(run, beside);
+        let beside = || {
+            threads.join(|| cosigned.check(network, parent.shard), || inputs.digest_and_encoding())
+        };
+        let ((), ((), (inputs_digest, encoded_inputs))) = threads.join(run, beside);
 
         let shelf_life = execution.shelf_life;
         let Execution { accounts, ids, mut books, decisions, requests, daybook, .. } = execution;
@@ -323,6 +325,7 @@ impl<'a> Branch<'a> {
             heads,
             decisions,
             shelf_life,
+            encoded_inputs: Some(encoded_inputs),
             vacated,
         }
     }

@@ -94,6 +94,7 @@ pub struct Draft {
     heads: Tree,
     decisions: Decisions,
     shelf_life: ShelfLife,
+    encoded_inputs: Option<Vec<u8>>,
     /// The slots that end with it.
     vacated: Vec<usize>,
 }
@@ -118,6 +119,11 @@ impl Draft {
     /// Where this shard stands with each shard after the block.
     pub fn stream_heads(&self) -> impl Iterator<Item = StreamHead> {
         self.books.streams.iter().map(|stream| stream.head())
+    }
+
+    /// The encoding of the block's inputs, which was made for their digest. It is given once.
+    pub fn take_encoded_inputs(&mut self) -> Option<Vec<u8>> {
+        self.encoded_inputs.take()
     }
 
     /// How soon its voters must have it.

@@ -1,13 +1,13 @@
 //! Blocks, and the gate that their inputs pass on the way to the state machine.
 
-use std::ops::Deref;
+use std::{borrow::Cow, ops::Deref};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rand::CryptoRng;
 
 use crate::{
     AmendmentError, Delivery, Digest, Domain, Evidence, Frame, Header, Malformed, Network,
-    ProofError, REPLICAS, Salt, ShardId, SignatureBatch, SignedRequest, Step, TagKeys,
+    ProofError, REPLICAS, Request, Salt, ShardId, SignatureBatch, SignedRequest, Step, TagKeys,
 };
 
 const INPUTS: Domain = Domain::new("tallyport inputs");
@@ -70,14 +70,26 @@ pub enum InvalidInputs {
 }
 
 /// A value whose signatures and proofs have been checked, here or by a quorum.
-#[derive(Clone, Copy, Debug)]
-pub struct Verified<T>(T);
+#[derive(Clone, Debug)]
+pub struct Verified<T> {
+    value: T,
+    /// The digests of its requests, if the checks have worked them out.
+    requests: Option<Vec<Digest>>,
+}
 
 impl<T> Verified<T> {
     /// Takes a value on the word of a quorum: it is part of a notarized or final block, so correct
     /// replicas have checked it.
     pub fn vouched_by_quorum(value: T) -> Self {
-        Self(value)
+        Self { value, requests: None }
+    }
+}
+
+impl Verified<&Inputs> {
+    /// The digest of each of their [requests](Inputs::requests).
+    pub fn request_digests(&self, network: &Network) -> Cow<'_, [Digest]> {
+        let hash = || Request::digests(network, self.value.requests().map(|it| &it.request)).into();
+        self.requests.as_deref().map_or_else(hash, Cow::Borrowed)
     }
 }
 
@@ -85,7 +97,7 @@ impl<T> Deref for Verified<T> {
     type Target = T;
 
     fn deref(&self) -> &T {
-        &self.0
+        &self.value
     }
 }
 
@@ -93,6 +105,11 @@ impl Inputs {
     /// The digest that [`Header::inputs`] holds.
     pub fn digest(&self) -> Digest {
         INPUTS.hash(self)
+    }
+
+    /// The same, with the encoding that it is the hash of.
+    pub fn digest_and_encoding(&self) -> (Digest, Vec<u8>) {
+        INPUTS.hash_and_encoding(self)
     }
 
     /// The requests in its frames, whether or not they start.
@@ -197,7 +214,8 @@ impl Inputs {
         self.amendment.iter().try_for_each(|step| step.check(network, rng))?;
         let mut batch = SignatureBatch::default();
         Evidence::check_each(network, shard, deliveries, proofs, for_slices, &mut batch)?;
-        Frame::check_each(frames, network, shard, for_frames, &mut batch)?;
-        if batch.verify(rng) { Ok(Verified(self)) } else { Err(ProofError::Signature.into()) }
+        let requests = Some(Frame::check_each(frames, network, shard, for_frames, &mut batch)?);
+        let verified = batch.verify(rng).then_some(Verified { value: self, requests });
+        verified.ok_or(ProofError::Signature.into())
     }
 }

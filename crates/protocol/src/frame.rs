@@ -161,9 +161,9 @@ impl Frame {
         FRAME.hash(&self.signed_part(network, &Self::item_digests(network, slice::from_ref(self))))
     }
 
-    /// The digest of each frame.
-    fn digests(network: &Network, frames: &[Self]) -> Vec<Digest> {
-        let items = Self::item_digests(network, frames);
+    /// The digest of each frame, given those of all their requests.
+    fn digests(network: &Network, frames: &[Self], requests: &[Digest]) -> Vec<Digest> {
+        let items = Self::item_digests_given(frames, requests);
         let mut rest = &items[..];
         FRAME.hash_each(frames.iter().map(|frame| {
             let own = rest.split_off(..frame.items.len()).expect("each item has a digest");
@@ -177,9 +177,18 @@ impl Frame {
 
     /// The digest of each item of these frames, in order.
     pub fn item_digests(network: &Network, frames: &[Self]) -> Vec<Digest> {
-        let bodies = frames.iter().flat_map(Self::requests).map(|it| &it.request);
-        let mut bodies = Request::digests(network, bodies).into_iter();
-        frames.iter().flat_map(|frame| &frame.items).map(|item| item.digest(&mut bodies)).collect()
+        Self::item_digests_given(frames, &Self::request_digests(network, frames))
+    }
+
+    fn item_digests_given(frames: &[Self], requests: &[Digest]) -> Vec<Digest> {
+        let mut bodies = requests.iter().copied();
+        let mut digests = Vec::with_capacity(frames.iter().map(|it| it.items.len()).sum());
+        digests.extend(frames.iter().flat_map(|it| &it.items).map(|it| it.digest(&mut bodies)));
+        digests
+    }
+
+    fn request_digests(network: &Network, frames: &[Self]) -> Vec<Digest> {
+        Request::digests(network, frames.iter().flat_map(Self::requests).map(|it| &it.request))
     }
 
     /// What history keeps of it, given the digests of its [requests](Self::requests).
@@ -214,21 +223,25 @@ impl Frame {
     }
 
     /// [Checks](Self::check) each frame, and leaves its signature to `batch` unless a true tag for `keys` stands in for it.
-    /// No tag stands in for a return's evidence.
+    /// No tag stands in for a return's evidence. Returns the digests of the frames' requests.
     pub fn check_each(
         frames: &[Self],
         network: &Network,
         shard: ShardId,
         keys: Option<&TagKeys>,
         batch: &mut SignatureBatch,
-    ) -> Result<(), Malformed> {
+    ) -> Result<Vec<Digest>, Malformed> {
         let check = |frame: &Self| {
             frame.check(network, shard)?;
             frame.requests().flat_map(|it| &it.evidence).try_for_each(|it| it.check(network, batch))
         };
         let threads = Threads::for_weight(frames.iter().map(|it| 2 * it.items.len()).sum());
-        let (checked, digests) =
-            threads.join(|| frames.iter().try_for_each(check), || Self::digests(network, frames));
+        let hash = || {
+            let requests = Self::request_digests(network, frames);
+            (Self::digests(network, frames, &requests), requests)
+        };
+        let (checked, (digests, requests)) =
+            threads.join(|| frames.iter().try_for_each(check), hash);
         checked?;
         for (frame, digest) in frames.iter().zip(digests) {
             let (_, key) = network.signing_key(frame.submitter).expect("the frame is checked");
@@ -244,7 +257,7 @@ impl Frame {
                 batch.push(key, digest, &frame.signature);
             }
         }
-        Ok(())
+        Ok(requests)
     }
 }
 

@@ -92,6 +92,16 @@ impl Domain {
         })
     }
 
+    /// A value's [hash](Self::hash), and its encoding.
+    pub(crate) fn hash_and_encoding(&self, value: &impl BorshSerialize) -> (Digest, Vec<u8>) {
+        with_buffer(|buffer| {
+            append(value, buffer);
+            let encoding = buffer.clone();
+            append_padded(&(), buffer);
+            (self.hash_bytes(buffer), encoding)
+        })
+    }
+
     /// The [hash](Self::hash) of each value.
     pub fn hash_each<T: BorshSerialize>(&self, values: impl IntoIterator<Item = T>) -> Vec<Digest> {
         let mut values = values.into_iter().enumerate().peekable();

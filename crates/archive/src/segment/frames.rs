@@ -15,9 +15,10 @@ use super::{
     compact::{Reader, Writer},
 };
 
-/// Writes frames, given the digest and the position of each of their submitter's decisions.
-pub fn write(out: &mut Writer, frames: &[KeptFrame], own: impl Iterator<Item = (Digest, u32)>) {
-    let mut unnamed = HashMap::from_iter(own);
+/// The position of each of a submitter's decisions that no frame has named yet, by its request's digest.
+pub type Unnamed<'a> = HashMap<&'a Digest, u32>;
+
+pub fn write(out: &mut Writer, frames: &[KeptFrame], unnamed: &mut Unnamed<'_>) {
     for frame in frames {
         out.number(frame.key_number);
         out.number(frame.start_by_ms);

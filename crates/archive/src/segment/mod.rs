@@ -27,11 +27,12 @@ mod block;
 mod compact;
 mod frames;
 mod head;
+mod layout;
 mod record;
 mod search;
 mod share;
 
-use std::{borrow::Borrow, collections::BTreeMap, ops::Range};
+use std::{borrow::Borrow, ops::Range};
 
 use bytes::Bytes;
 use rand::CryptoRng;
@@ -44,7 +45,7 @@ use tallyport_protocol::{
 };
 
 pub use self::head::{Head, Part, Place};
-use self::{block::BlockProof, share::Share};
+use self::{block::BlockProof, layout::Layout, share::Share};
 
 /// The extracts that are read together end with the one whose proof brings them to this many headers,
 /// about 1 MB. A block that became final with a far later one is proved by all those between, in each of its extracts.
@@ -112,16 +113,19 @@ impl Segment {
         indexes: &[Index],
     ) -> Self {
         let blocks = Vec::from_iter(blocks.iter().map(Borrow::borrow));
-        let mut parts =
-            Vec::from_iter(indexes.iter().map(|it| (Part::Index(it.digest()), encode(it))));
         let proofs = Vec::from_iter(blocks.iter().map(|block| BlockProof::of(block)));
-        parts.push((Part::Proofs, encode(&proofs)));
-        let mut shares = BTreeMap::new();
-        blocks.iter().enumerate().for_each(|(at, block)| Share::write_all(&mut shares, at, block));
-        parts.extend(shares.into_iter().map(|(whose, part)| (Part::Series(whose), part.0)));
+        let indexes = indexes.iter().map(|it| (Part::Index(it.digest()), encode(it)));
+        let whole = Vec::from_iter(indexes.chain([(Part::Proofs, encode(&proofs))]));
+        let layout = Layout::of(&blocks);
+        let mut parts = Vec::from_iter(whole.iter().map(|(part, bytes)| (*part, vec![&bytes[..]])));
+        parts.extend(layout.parts().map(|(whose, pieces)| (Part::Series(whose), pieces)));
 
         let (first, last) = (blocks[0], blocks[blocks.len() - 1]);
-        let placed = parts.iter().map(|(part, it)| (*part, it.len() as u32, crc32fast::hash(it)));
+        let placed = parts.iter().map(|(part, pieces)| {
+            let mut checksum = crc32fast::Hasher::new();
+            pieces.iter().for_each(|piece| checksum.update(piece));
+            (*part, pieces.iter().map(|it| it.len() as u32).sum(), checksum.finalize())
+        });
         let head = Head {
             network: network.id(),
             shard: first.finality.header().shard,
@@ -130,9 +134,8 @@ impl Segment {
             dates: Span::of(blocks.iter().map(|block| block.finality.header().time_ms)),
             parts: placed.collect(),
         };
-        let pieces = [head.to_bytes(last.finality.header().format())]
-            .into_iter()
-            .chain(parts.into_iter().map(|(_, bytes)| bytes));
+        let start = head.to_bytes(last.finality.header().format());
+        let pieces = [&start[..]].into_iter().chain(parts.into_iter().flat_map(|(_, it)| it));
         Self { bytes: Vec::from_iter(pieces).concat().into(), head }
     }
 

@@ -8,21 +8,13 @@
 //! and the first of their extracts has place `extract` in the block. A reader skips by `length`.
 //! In a block of format 1 a share ends with its records.
 //!
-//! Its notices are a second part of the same form, which has no request and no frame.
+//! Its notices are a second part of the same form, which has no request and no frame. [`layout`](super::layout) writes shares.
 
-use std::{collections::BTreeMap, iter, ops::Range};
+use std::{iter, ops::Range};
 
-use tallyport_protocol::{
-    BlockDecisions, Extract, ExtractProof, KeptFrame, Memo, Movement, Network, PackedExtract,
-    RequestId, Series, SignedRequest,
-};
+use tallyport_protocol::{Extract, ExtractProof, Network, PackedExtract, RequestId, Series};
 
-use super::{
-    BlockProof, Flaw,
-    compact::{Reader, Writer},
-    frames,
-    record::{Body, Record},
-};
+use super::{BlockProof, Flaw, compact::Reader, record::Record};
 
 /// A share whose records have not been read.
 pub struct Share<'a> {
@@ -39,61 +31,7 @@ pub struct Share<'a> {
     extract_lines: usize,
 }
 
-/// A share that is being gathered from its block.
-#[derive(Default)]
-struct Gathered<'a> {
-    /// The place of its first extract, and that extract.
-    first: Option<(usize, &'a PackedExtract)>,
-    requests: Vec<(u32, &'a SignedRequest)>,
-    movements: Vec<(u32, Movement)>,
-    frames: &'a [KeptFrame],
-}
-
 impl<'a> Share<'a> {
-    /// Adds a block's shares to their cooperatives' parts.
-    pub fn write_all(parts: &mut BTreeMap<Series, Writer>, place: usize, block: &BlockDecisions) {
-        let mut shares = BTreeMap::<Series, Gathered<'_>>::new();
-        let mut requests = block.requests.iter().peekable();
-        for (position, decision) in (0..).zip(&block.decisions) {
-            if let Some(signed) = requests.next_if(|signed| signed.request.key == decision.key) {
-                shares
-                    .entry(decision.key.submitter.into())
-                    .or_default()
-                    .requests
-                    .push((position, signed));
-            }
-        }
-        for (at, extract) in block.entries.extracts.iter().enumerate() {
-            let share = shares.entry(extract.series).or_default();
-            share.first.get_or_insert((at, extract));
-            share.movements.extend(&extract.movements);
-        }
-        for frames in block.frames.chunk_by(|a, b| a.submitter == b.submitter) {
-            shares.entry(frames[0].submitter.into()).or_default().frames = frames;
-        }
-        let mut records = Writer::default();
-        for (series, share) in shares {
-            records.0.clear();
-            share.write_records(&mut records, block);
-            let out = parts.entry(series).or_default();
-            out.count(place);
-            out.count(share.first.map_or(0, |(at, _)| at));
-            out.number(share.first.map_or(0, |(_, extract)| extract.first));
-            out.count(share.movements.len());
-            out.number(share.first.map_or(0, |(_, extract)| extract.era));
-            out.bytes(&records.0);
-            if block.finality.header().format() > 1 {
-                records.0.clear();
-                let own = share
-                    .requests
-                    .iter()
-                    .map(|&(at, _)| (block.decisions[at as usize].request, at));
-                frames::write(&mut records, share.frames, own);
-                out.bytes(&records.0);
-            }
-        }
-    }
-
     /// The shares in a cooperative's part of a segment with these blocks. Each has one at most.
     pub fn read_all(
         series: Series,
@@ -215,28 +153,5 @@ impl<'a> Share<'a> {
         let chunks =
             iter::repeat_with(move || Vec::from_iter(entries.by_ref().take(self.extract_lines)));
         firsts.zip(chunks.take_while(|chunk| !chunk.is_empty()))
-    }
-}
-
-impl Gathered<'_> {
-    /// Merges the requests and the movements, both of which are in the order of their decisions.
-    fn write_records(&self, out: &mut Writer, block: &BlockDecisions) {
-        let (format, none) = (block.finality.header().format(), Memo::default());
-        let (mut requests, mut movements) = (&self.requests[..], &self.movements[..]);
-        loop {
-            let next = [requests.first().map(|it| it.0), movements.first().map(|it| it.0)];
-            let Some(position) = next.into_iter().flatten().min() else { return };
-            let own;
-            (own, movements) =
-                movements.split_at(movements.iter().take_while(|it| it.0 == position).count());
-            let body = match requests {
-                [(at, signed), rest @ ..] if *at == position => {
-                    requests = rest;
-                    Body::Request(signed)
-                }
-                _ => Body::Mention(block.entries.memos.get(&position).unwrap_or(&none)),
-            };
-            Record::write(out, format, position, &block.decisions[position as usize], body, own);
-        }
     }
 }

@@ -123,7 +123,8 @@ async fn so_does_one_that_sends_nothing_but_more_requests() {
 async fn so_does_one_that_sends_nothing_but_empty_frames() {
     let lie = |offer: &mut _| {
         flood(offer, |_, next| {
-            let (submitter, items, signature) = (CooperativeId(0), Vec::new(), Signature([0; 64]));
+            let (submitter, items, signature) =
+                (CooperativeId(0), Default::default(), Signature([0; 64]));
             next.frames =
                 copies(&[KeptFrame { submitter, key_number: 0, start_by_ms: 0, items, signature }]);
         })

@@ -69,7 +69,7 @@ fn a_frame_that_decides_nothing_is_kept_with_the_next_decision_and_its_signature
     let items = Vec::from_iter(block.frames.iter().map(|frame| &frame.items[..]));
     assert_eq!(items, [[digest], [block.decisions[0].request]]);
     for KeptFrame { submitter, key_number, start_by_ms, items, signature } in block.frames {
-        let items = items.into_iter().map(Item::LeftOut).collect();
+        let items = items.iter().copied().map(Item::LeftOut).collect();
         let frame =
             Frame { submitter, home: SHARD, key_number, start_by_ms, items, signature, tags: None };
         let key = books.network.cooperative(submitter).unwrap().key;

@@ -75,7 +75,7 @@ fn measure(transfers: u32, foreign: u32, residents: u32) -> [[u128; 3]; 2] {
         submitter,
         key_number: 0,
         start_by_ms: 0,
-        items: vec![Digest::ZERO; FRAME_ITEMS],
+        items: vec![Digest::ZERO; FRAME_ITEMS].into(),
         signature,
     };
     let frames = vec![frame; requests.len().div_ceil(FRAME_ITEMS)];

@@ -170,7 +170,7 @@ impl Mayhem {
             let (verified, ancestors) =
                 (Verified::vouched_by_quorum(&inputs), Vec::from_iter(&drafts));
             let branch = self.world.ledgers[shard.index()].after(&ancestors);
-            let draft = branch.execute(view, date_ms, verified);
+            let draft = branch.execute(view, date_ms, verified.clone());
             let (network, header) = (self.world.network.clone(), twin.header().clone());
             twin = Ledger::restore(network, header, &twin.snapshot()).unwrap();
             twin.finalize(twin.settled().execute(view, date_ms, verified));

@@ -15,8 +15,8 @@ pub use self::{
     roots::Roots,
 };
 use crate::{
-    CooperativeId, Decision, DecisionTree, Digest, Domain, Finality, Network, ProofError, Request,
-    Salt, ShardId, Signature, SignatureBatch, SignedRequest, format_1,
+    CooperativeId, Decision, DecisionTree, Digest, Domain, Few, Finality, Network, ProofError,
+    Request, Salt, ShardId, Signature, SignatureBatch, SignedRequest, format_1,
 };
 
 const SIGNING: Domain = Domain::new("tallyport signing");
@@ -115,7 +115,7 @@ pub struct KeptFrame {
     /// Its deadline.
     pub start_by_ms: u64,
     /// The digest of each item.
-    pub items: Vec<Digest>,
+    pub items: Few<Digest>,
     /// The submitter's signature.
     pub signature: Signature,
 }

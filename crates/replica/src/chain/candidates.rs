@@ -8,14 +8,14 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 use tallyport_archive::history::Custody;
 use tallyport_ledger::{Draft, ShelfLife};
 use tallyport_protocol::{
-    Block, Delivery, Digest, Evidence, FAULTS, Header, Versions, with_encoding,
+    Block, Delivery, Digest, Evidence, FAULTS, Header, Versions, encode, with_encoding,
 };
 use tallyport_store::{Log, Position};
 
-use super::{Chain, WORKING_DEPTH};
+use super::{Chain, Speculated, WORKING_DEPTH};
 use crate::{
     chain::{pending::footprint, work::work_of},
-    records::Record,
+    records::{self, Record},
 };
 
 pub(super) struct Candidate {
@@ -154,13 +154,13 @@ impl Chain {
         Some((*digest, &self.candidate(digest)?.header))
     }
 
-    /// Takes in a block that its view's leader sent, unless that leader has sent another. `draft` is
+    /// Takes in a block that its view's leader sent, unless that leader has sent another. `done` is
     /// what [came of](Self::speculate) these inputs and proofs.
     pub(super) fn add_proposal(
         &mut self,
         block: Arc<Block>,
         proofs: Vec<Evidence>,
-        draft: Option<Draft>,
+        done: Option<Speculated>,
         bytes: usize,
         present_view: u64,
         now: Duration,
@@ -176,9 +176,11 @@ impl Chain {
             return None;
         }
         let memory_bytes = footprint(&block.inputs, &proofs, bytes);
-        let draft = draft.filter(|draft| *draft.header() == block.header);
+        let weight = done.as_ref().map_or_else(|| work_of(&block.inputs), |it| it.weight);
+        let draft = done.map(|it| it.draft).filter(|draft| *draft.header() == block.header);
         let standing = if draft.is_some() { Standing::Valid } else { Standing::Proposed(proofs) };
-        let (is_second, new) = (first.is_some(), Candidate::new(block, standing, bytes, now));
+        let (is_second, new) =
+            (first.is_some(), Candidate::new(block, standing, (bytes, weight), now));
         let digest = self.add(Candidate { draft, is_second, ..new })?;
         first.and_then(|it| self.candidates.remove(&it));
         self.proposals.insert(view, digest);
@@ -205,8 +207,8 @@ impl Chain {
 
     /// Takes in a block that the caller knows to be wanted. `logged` says where the log has it.
     pub fn add_bare(&mut self, block: Arc<Block>, logged: Option<Position>, now: Duration) {
-        let bytes = borsh::object_length(&block).unwrap_or_default();
-        if let Some(digest) = self.add(Candidate::new(block, Standing::Bare, bytes, now))
+        let size = size_of_block(&block);
+        if let Some(digest) = self.add(Candidate::new(block, Standing::Bare, size, now))
             && let Some(candidate) = self.candidates.get_mut(&digest)
         {
             candidate.logged = logged.or(candidate.logged);
@@ -217,9 +219,9 @@ impl Chain {
     pub fn add_own(&mut self, block: Arc<Block>, draft: Draft, now: Duration) -> Digest {
         let digest = block.header.digest();
         self.proposals.insert(block.header.view, digest);
-        let bytes = borsh::object_length(&block).unwrap_or_default();
+        let size = size_of_block(&block);
         let candidate =
-            Candidate { draft: Some(draft), ..Candidate::new(block, Standing::Valid, bytes, now) };
+            Candidate { draft: Some(draft), ..Candidate::new(block, Standing::Valid, size, now) };
         self.candidates.insert(digest, candidate);
         digest
     }
@@ -265,8 +267,18 @@ impl Chain {
     }
 }
 
+/// Its length and its weight.
+fn size_of_block(block: &Block) -> (usize, u32) {
+    (borsh::object_length(block).unwrap_or_default(), work_of(&block.inputs))
+}
+
 impl Candidate {
-    fn new(block: Arc<Block>, standing: Standing, bytes: usize, arrived: Duration) -> Self {
+    fn new(
+        block: Arc<Block>,
+        standing: Standing,
+        (bytes, weight): (usize, u32),
+        arrived: Duration,
+    ) -> Self {
         let Block { header, inputs } = &*block;
         let has_batches = || inputs.deliveries.iter().any(|delivery| !delivery.batches.is_empty());
         let has_work = !inputs.frames.is_empty() || !inputs.previews.is_empty() || has_batches();
@@ -280,7 +292,7 @@ impl Candidate {
             beat: Duration::from_millis(header.beat_ms.into()),
             has_work,
             transfers: requests.chain(inputs.deliveries.iter().map(Delivery::transfers)).sum(),
-            weight: work_of(inputs),
+            weight,
             is_piled: false,
         };
         let (draft, logged, is_vouched, is_second) = Default::default();
@@ -288,9 +300,13 @@ impl Candidate {
     }
 
     pub fn log(&mut self, log: &Log) {
-        with_encoding(&Record::Block(self.block.clone()), |record| {
+        let Block { header, inputs } = &*self.block;
+        let encoded = self.draft.as_mut().and_then(Draft::take_encoded_inputs);
+        let inputs = encoded.unwrap_or_else(|| encode(inputs));
+        with_encoding(&(records::BLOCK, header), |start| {
             // Until now the length may have been that of a frame, with proofs that are not kept.
-            (self.bytes, self.logged) = (record[1..].len(), Some(log.append(record)));
+            self.bytes = start[1..].len() + inputs.len();
+            self.logged = Some(log.append_joined(start, &inputs));
         });
     }
 }

@@ -20,6 +20,8 @@ const WAITING_CERTIFICATES: usize = 4_096;
 /// A block that has just become final.
 pub(crate) struct Finalized {
     pub block: Arc<Block>,
+    /// The weight of its requests and deliveries.
+    pub weight: u32,
     /// Its decisions and their proof, if it has any.
     pub decided: Option<(Decisions, Finality)>,
     pub filing: Filing,
@@ -132,6 +134,7 @@ impl Chain {
             let decisions = self.ledger.finalize(draft.expect("it was executed"));
             Finalized {
                 block,
+                weight: self.sighting.weight,
                 earlier: mem::take(&mut earlier),
                 filing: decisions.filing.clone(),
                 decided: (!decisions.list.is_empty()).then(|| (decisions, finality())),

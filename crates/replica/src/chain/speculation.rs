@@ -35,7 +35,7 @@ struct Speculation {
 }
 
 pub(crate) struct Speculated {
-    draft: Draft,
+    pub(super) draft: Draft,
     pub digest: Digest,
     /// The weight of its requests and deliveries.
     pub weight: u32,
@@ -102,7 +102,7 @@ impl Chain {
         let waiting = &mut self.speculations.waiting[usize::from(peer)];
         let speculation = waiting.take_if(|speculation| speculation.plan.view == header.view)?;
         let Speculation { plan: Plan { inputs, proofs, .. }, frame_bytes, done, .. } = speculation;
-        let (block, draft) = (Arc::new(Block { header, inputs }), done.map(|done| done.draft));
-        self.add_proposal(block, proofs, draft, frame_bytes, present_view, now)
+        let block = Arc::new(Block { header, inputs });
+        self.add_proposal(block, proofs, done, frame_bytes, present_view, now)
     }
 }

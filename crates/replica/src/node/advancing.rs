@@ -255,7 +255,7 @@ impl Node {
             let date_ms = self.pacemaker.date_ms(&*host.clock);
             let elapsed_ms = self.chain.ledger().settled().elapsed_ms(date_ms);
             self.inspection.count_work(&finalized, elapsed_ms, host.clock.elapsed());
-            self.pacemaker.score(block, &*host.clock);
+            self.pacemaker.score(block, finalized.weight, &*host.clock);
         }
         self.sync.saw_final(block);
         self.mempool.finalized(host, self.chain.ledger().settled(), &block.inputs);

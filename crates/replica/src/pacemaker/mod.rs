@@ -153,11 +153,11 @@ impl Pacemaker {
     }
 
     /// See [`Reputation::score`].
-    pub fn score(&mut self, block: &Block, clock: &dyn Clock) {
+    pub fn score(&mut self, block: &Block, work: u32, clock: &dyn Clock) {
         let when = (self.date_ms(clock), clock.elapsed());
         let full = self.full_weight();
         self.reputation.score(
-            block,
+            (block, work),
             |peer| self.timer.is_gone(peer),
             |it| fullness_percent(it, full) == 100,
             when,

@@ -24,7 +24,6 @@ use itertools::Itertools;
 use tallyport_protocol::{Block, FAULTS, Header, QUORUM, REPLICAS, Timing, leaders};
 
 use super::bench::{BAR, Bench, Charge};
-use crate::chain::work::work_of;
 
 /// The blame for each row of the table.
 const FAILED: f32 = 2.5 * BAR;
@@ -108,7 +107,7 @@ impl Reputation {
     /// Judges the turn of a block that has just become final, at this date, and the turns since its parent's.
     pub fn score(
         &mut self,
-        Block { header, inputs }: &Block,
+        (Block { header, inputs }, work): (&Block, u32),
         is_gone: impl Fn(u8) -> bool,
         is_full: impl Fn(u32) -> bool,
         (date_ms, now): (u64, Duration),
@@ -122,12 +121,8 @@ impl Reputation {
             }
         }
 
-        let latest = Latest {
-            absent: header.absent,
-            time_ms: header.time_ms,
-            work: work_of(inputs),
-            final_ms: date_ms,
-        };
+        let latest =
+            Latest { absent: header.absent, time_ms: header.time_ms, work, final_ms: date_ms };
         let parent = mem::replace(&mut self.latest, latest);
         let (leader, parents_leader) = (leader(header.view), leader(header.parent_view));
         let charge = |blame| Charge { leader, parents_leader, blame };

@@ -22,7 +22,7 @@ mod writer;
 
 use std::{ops::Range, sync::Arc, time::Duration};
 
-use bytes::{Bytes, BytesMut};
+use bytes::{Buf, Bytes, BytesMut};
 pub use fingerprint::Fingerprint;
 use layout::Layout;
 use parking_lot::{Mutex, MutexGuard};
@@ -201,7 +201,13 @@ impl Log {
     /// Buffers a record of at most [`MAX_RECORD_BYTES`]. It never waits, so a caller that can
     /// outrun the disk must watch [`Self::backlog_bytes`].
     pub fn append(&self, record: &[u8]) -> Position {
-        assert!(record.len() <= MAX_RECORD_BYTES, "a record of {} bytes", record.len());
+        self.append_joined(record, &[])
+    }
+
+    /// The same for a record that is in two pieces.
+    pub fn append_joined(&self, start: &[u8], rest: &[u8]) -> Position {
+        let record = start.chain(rest);
+        assert!(record.remaining() <= MAX_RECORD_BYTES, "a record of {} bytes", record.remaining());
         self.update(|state| {
             let offset = sector::pack(&mut state.buffer, record);
             Position::new(state.buffer_start(), offset)

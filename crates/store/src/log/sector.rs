@@ -8,7 +8,7 @@
 //! A tag says whether its fragment starts a record or continues one, and how many of the record's
 //! bytes remain. The fragment holds as many of those as the sector has room for.
 
-use bytes::{Bytes, BytesMut};
+use bytes::{Buf, BufMut, Bytes, BytesMut};
 
 use crate::{SECTOR_BYTES, checksum, disk::aligned_buffer};
 
@@ -48,18 +48,18 @@ impl Stamp {
 }
 
 /// Adds a record to unstamped sectors, of which the last may be partial. Returns its offset.
-pub fn pack(sectors: &mut BytesMut, mut record: &[u8]) -> usize {
-    reserve(sectors, span(record.len()) as usize + 1);
+pub fn pack(sectors: &mut BytesMut, mut record: impl Buf) -> usize {
+    reserve(sectors, span(record.remaining()) as usize + 1);
     let offset = make_room(sectors);
     let mut kind = STARTS;
     loop {
-        sectors.extend_from_slice(&(kind | record.len() as u32).to_le_bytes());
-        let (fragment, rest) = record.split_at(record.len().min(room(sectors)));
-        sectors.extend_from_slice(fragment);
-        if rest.is_empty() {
+        sectors.extend_from_slice(&(kind | record.remaining() as u32).to_le_bytes());
+        let fragment = (&mut record).take(room(sectors));
+        sectors.put(fragment);
+        if !record.has_remaining() {
             return offset;
         }
-        (kind, record) = (CONTINUES, rest);
+        kind = CONTINUES;
         make_room(sectors);
     }
 }

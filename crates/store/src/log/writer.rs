@@ -21,6 +21,9 @@ use super::{
 };
 use crate::{SECTOR_BYTES, StoreError};
 
+/// The largest buffer that is filled again once it has been written.
+const KEPT_BUFFER_BYTES: usize = 1 << 20;
+
 /// Does a [`Log`]'s writing.
 #[must_use = "nothing is written unless the writer runs"]
 pub struct Writer {
@@ -164,7 +167,14 @@ impl State {
         self.writing_since = None;
         self.fingerprint.extend(&self.layout, self.durable, &self.writing);
         self.durable = self.buffer_start();
-        self.writing = Bytes::new();
+        // The next records go where these were, unless some have come meanwhile.
+        if let Ok(mut written) = mem::take(&mut self.writing).try_into_mut()
+            && self.buffer.is_empty()
+            && written.capacity() <= KEPT_BUFFER_BYTES
+        {
+            written.clear();
+            self.buffer = written;
+        }
         self.prunable = prunable;
         mem::take(&mut self.writing_waiters).release();
     }
