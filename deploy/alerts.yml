@@ -196,6 +196,12 @@ groups:
         annotations:
           summary: The cooperative of the gateway at {{ $labels.instance }} has used over 80% of its once-keys of {{ $labels.table }}.
           runbook: docs/runbook.md#too-many-once-keys
+      - alert: NetDebitCapNear
+        expr: tallyport_gateway_net_debit_cap_used >= 0.8
+        labels: { severity: page }
+        annotations:
+          summary: The cooperative of the gateway at {{ $labels.instance }} has used {{ $value | humanizePercentage }} of its net debit cap.
+          runbook: docs/caps.md#near-the-cap
       - alert: WebhookLagging
         expr: tallyport_gateway_webhook_lag_seconds > 60
         for: 2m

@@ -14,7 +14,7 @@ MOVED_ABSENCE_MAGIC = b"tallyport absence 2\n"
 CREDIT_MAGIC = b"tallyport credit 1\n"
 PURPOSES = ("payment", "return", "reserve", "accept", "reject", "issue", "redeem", "expire")
 VOIDS = ("too_old", "too_far", "superseded", "held", "full")
-CHANGES = ("open", "freeze", "unfreeze", "close")
+CHANGES = ("open", "freeze", "unfreeze", "close", "block")
 REASONS = (
     "insufficient_funds",
     "funds_held",
@@ -30,6 +30,9 @@ REASONS = (
     "not_returnable",
     "no_such_reservation",
     "not_signed",
+    "account_blocked",
+    "over_max_payment",
+    "over_net_debit_cap",
 )
 
 
@@ -274,10 +277,12 @@ def verify(file, manifest):
     require(reader.at == len(reader.data), "encoding")
     epoch = min((proof["headers"][0]["epoch"] for proof in proofs), default=0)
     homes = homes_in(manifest, epoch)
-    if once := request["once"]:
+    once = request["once"]
+    if once or request["action"].get("change") == "block":
         motions = (it["motion"] for it in manifest.get("amendments", [])[:epoch])
         is_switched = any(it["kind"] == "format" for motion in motions for it in motion["changes"])
         require(manifest["version"] >= 3 or is_switched, "request")
+    if once:
         require("debits" in request["action"] and once["also"] != once["name"], "request")
     require(request["submitter"] < len(homes), "request")
     require(request["expires"] <= int.from_bytes(request["id"][:6], "big") + 60_000, "request")

@@ -89,6 +89,7 @@ def test_an_account_is_opened_frozen_unfrozen_and_closed(client: Client) -> None
         client.account("1:5000")
     life: dict[Change, str] = {
         "open": "open",
+        "block": "blocked",
         "freeze": "frozen",
         "unfreeze": "open",
         "close": "closed",

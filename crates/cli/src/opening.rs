@@ -21,7 +21,7 @@ pub const ONCE_KEYS: &str = "once-keys.txt";
 const ALL_OPEN: &str = "Every account of a new network is open, with nothing held and nobody suspended. Remove the lines \
                         of closed accounts, give what is held to whoever is to have it, and then remove that column \
                         only. Once the network runs, and before anyone can pay, repeat each `tallyport account \
-                        freeze` and `tallyport amend suspend`.";
+                        freeze`, `tallyport account block` and `tallyport amend suspend`.";
 
 const LAYOUT: Layout = Layout {
     rows: "accounts",
@@ -37,7 +37,11 @@ const LAYOUT: Layout = Layout {
             harmless: &["open", "active"],
             way_on: ALL_OPEN,
         },
-        Checked { names: &["frozen", "closed"], harmless: &["no", "false", "0"], way_on: ALL_OPEN },
+        Checked {
+            names: &["frozen", "blocked", "closed"],
+            harmless: &["no", "false", "0"],
+            way_on: ALL_OPEN,
+        },
         Checked {
             names: &["held"],
             harmless: &["0"],

@@ -92,6 +92,13 @@ impl Client {
         Self::spawn(network.into(), Credentials::default(), Config::default(), links)
     }
 
+    /// Like [`Self::connect`], for the settlement agent. It can read [positions](Self::net_position), and no account.
+    pub fn connect_as_agent(network: LiveNetwork, key: &SecretKey, config: Config) -> Self {
+        let links = tcp::agent(network.latest().clone(), key);
+        let rights = Rights { agent: true, ..Rights::default() }.into();
+        Self { rights, ..Self::spawn(network, Credentials::default(), config, links) }
+    }
+
     #[expect(clippy::disallowed_methods, reason = "this plugs the real world in")]
     fn spawn(
         network: LiveNetwork,
@@ -162,7 +169,7 @@ impl Client {
     #[must_use]
     pub fn only_for(&self, cooperative: CooperativeId) -> Self {
         let own = self.rights.cooperatives.iter().copied().filter(|&it| it == cooperative);
-        let rights = Rights { cooperatives: own.collect(), auditor: false };
+        let rights = Rights { cooperatives: own.collect(), ..Rights::default() };
         let setbacks =
             if rights == *self.rights { self.setbacks.clone() } else { Setbacks::default() };
         Self { rights: rights.into(), setbacks, ..self.clone() }

@@ -52,6 +52,7 @@
 mod absence;
 mod answers;
 mod blocks;
+mod caps;
 mod certificates;
 mod client;
 mod clock;
@@ -83,6 +84,7 @@ mod unused;
 mod wrong_clock;
 
 pub use answers::{Balance, Decided, Statement};
+pub use caps::ProvedPosition;
 pub use certificates::Certificates;
 pub use client::Client;
 pub use config::Config;

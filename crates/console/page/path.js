@@ -20,8 +20,9 @@ const KINDS = {
   reject: "a rejection of reservation",
   expire: "the expiry of reservation",
   open: "the opening of account",
+  block: "a block on the debits of account",
   freeze: "a freeze of account",
-  unfreeze: "the end of the freeze of account",
+  unfreeze: "the end of the freeze or block of account",
   close: "the closing of account",
 };
 

@@ -285,6 +285,7 @@ impl Kind {
             AccountChange::Open => "open",
             AccountChange::Freeze => "freeze",
             AccountChange::Unfreeze => "unfreeze",
+            AccountChange::Block => "block",
             AccountChange::Close => "close",
         };
         Self { name, of: None, account }

@@ -181,6 +181,10 @@ CASES: dict[str, tuple[list[Metrics], list[Metrics]]] = {
         ],
         [once_keys("payments", 80) | once_keys("payrolls", 80)],
     ),
+    "NetDebitCapNear": (
+        [{"gateway_net_debit_cap_used": 0.8}, {"gateway_net_debit_cap_used": 1.5}],
+        [{"gateway_net_debit_cap_used": 0.79}, {"gateway_net_debit_cap_used": 0}],
+    ),
     "WebhookLagging": (
         [{"gateway_webhook_lag_seconds": rising(1)}],
         [

@@ -2,7 +2,10 @@
 
 use std::{
     borrow::Cow,
-    sync::{Arc, atomic::Ordering::Relaxed},
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -29,7 +32,7 @@ use crate::{
     webhook::{Standing, Stream},
 };
 
-/// How long a scrape waits for the count of once-keys.
+/// How long a scrape waits for the count of once-keys and the position.
 const KEY_COUNT_PATIENCE: Duration = Duration::from_millis(100);
 
 /// The least time between two such counts.
@@ -55,6 +58,8 @@ pub struct Metrics {
     pub(crate) uncopied_entries: Gauge,
     once_keys: Family<Labels<1>, Gauge>,
     once_keys_limit: Family<Labels<1>, Gauge>,
+    /// A share and no amount, since a scrape needs no token.
+    net_debit_cap_used: Gauge<f64, AtomicU64>,
     /// Held while a scrape asks the shard, so that scrapes cannot load it.
     key_count: Arc<tokio::sync::Mutex<()>>,
     webhook_cursor: Family<Labels<1>, Gauge>,
@@ -110,6 +115,12 @@ impl Default for Metrics {
                 "once_keys_limit",
                 "The most that it may, by table",
                 Family::default(),
+            ),
+            net_debit_cap_used: add(
+                to,
+                "net_debit_cap_used",
+                "The share of the net debit cap that is used, or 0 without one",
+                Gauge::default(),
             ),
             key_count: Arc::default(),
             webhook_cursor: add(
@@ -174,8 +185,8 @@ impl Metrics {
         self.webhook_failures.get_or_create(&label).inner().fetch_max(standing.failures, Relaxed);
     }
 
-    /// Asks the shard how full a cooperative's tables of once-keys are. An answer that is not prompt serves the next scrape.
-    pub(crate) async fn count_once_keys(&self, client: &Client, cooperative: CooperativeId) {
+    /// Asks the shard how full a cooperative's tables of once-keys and its cap are. An answer that is not prompt serves the next scrape.
+    pub(crate) async fn ask_shard(&self, client: &Client, cooperative: CooperativeId) {
         let gauges = OnceTable::ALL.map(|table| {
             let label = [("table", table.to_string())];
             let limit = client.network().key_limit(cooperative, table);
@@ -185,7 +196,11 @@ impl Metrics {
         let turn = self.key_count.clone().try_lock_owned().ok();
         let Some(turn) = turn.filter(|_| client.network().has_once_keys()) else { return };
         let (client, (counted, is_counted)) = (client.clone(), oneshot::channel());
+        let cap_used = self.net_debit_cap_used.clone();
         tokio::spawn(async move {
+            if let Ok(Some(found)) = client.net_position(cooperative).await {
+                cap_used.set(found.position.used().unwrap_or(0.0));
+            }
             for (table, gauge) in gauges {
                 if let Ok(found) =
                     client.once_record(cooperative, table, OnceName([0; 16]).line(0)).await

@@ -45,6 +45,8 @@ impl Balance {
 pub enum Status {
     /// It can.
     Open,
+    /// It can only be paid.
+    Blocked,
     /// It cannot, for now.
     Frozen,
     /// It cannot, for good.
@@ -55,6 +57,7 @@ impl Status {
     fn name(self) -> &'static str {
         match self {
             Self::Open => "open",
+            Self::Blocked => "blocked",
             Self::Frozen => "frozen",
             Self::Closed => "closed",
         }
@@ -105,7 +108,8 @@ impl Opening {
     /// Reads `opening.csv`.
     pub fn read(path: &Path) -> Result<Self> {
         let rows = read_table(path, Self::HEADING, |account, balance, name| {
-            let mut statuses = [Status::Open, Status::Frozen, Status::Closed].into_iter();
+            let mut statuses =
+                [Status::Open, Status::Blocked, Status::Frozen, Status::Closed].into_iter();
             let status = statuses.find(|status| status.name() == name);
             Ok(Start { account, balance, status: status.context("there is no such status")? })
         })?;

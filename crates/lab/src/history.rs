@@ -50,6 +50,8 @@ pub enum Reason {
     UnknownAccount,
     /// The account is frozen.
     AccountFrozen,
+    /// The account is blocked for debits.
+    AccountBlocked,
     /// The account is closed.
     AccountClosed,
     /// The transfer reached its home after its expiry.
@@ -64,11 +66,12 @@ pub enum Reason {
 
 impl Reason {
     /// Every reason.
-    pub const ALL: [Self; 9] = [
+    pub const ALL: [Self; 10] = [
         Self::InsufficientFunds,
         Self::FundsHeld,
         Self::UnknownAccount,
         Self::AccountFrozen,
+        Self::AccountBlocked,
         Self::AccountClosed,
         Self::Expired,
         Self::ShardUnavailable,

@@ -67,6 +67,7 @@ pub fn start((id, state): (AccountId, protocol::Account)) -> Option<Start> {
         AccountStatus::Unknown => return None,
         AccountStatus::Open => Status::Open,
         AccountStatus::Frozen => Status::Frozen,
+        AccountStatus::Blocked => Status::Blocked,
         AccountStatus::Closed => Status::Closed,
     };
     Some(Start { account: account(id), balance: state.balance.0, status })
@@ -142,6 +143,7 @@ fn name(reason: protocol::Reason) -> Option<Reason> {
         protocol::Reason::FundsHeld => Some(Reason::FundsHeld),
         protocol::Reason::UnknownAccount => Some(Reason::UnknownAccount),
         protocol::Reason::AccountFrozen => Some(Reason::AccountFrozen),
+        protocol::Reason::AccountBlocked => Some(Reason::AccountBlocked),
         protocol::Reason::AccountClosed => Some(Reason::AccountClosed),
         protocol::Reason::Expired => Some(Reason::Expired),
         protocol::Reason::ShardUnavailable => Some(Reason::ShardUnavailable),
@@ -150,6 +152,8 @@ fn name(reason: protocol::Reason) -> Option<Reason> {
         | protocol::Reason::NotSigned
         | protocol::Reason::LimitReached
         | protocol::Reason::NotReturnable
+        | protocol::Reason::OverMaxPayment
+        | protocol::Reason::OverNetDebitCap
         | protocol::Reason::NoSuchReservation
         | protocol::Reason::CooperativeSuspended => None,
     }

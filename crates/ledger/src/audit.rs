@@ -32,6 +32,8 @@ pub enum AuditError {
         "the hold on account {0} is not that of its undecided debits and reservations, or exceeds its balance"
     )]
     Hold(AccountId),
+    #[error("the position of cooperative {0} does not count what it holds for others")]
+    Position(CooperativeId),
     #[error("return {} is undecided, and does not count against its credit", .0.name())]
     Return(RequestKey),
     #[error(
@@ -163,6 +165,12 @@ impl Ledger {
         }
         if let Some((unheld, _)) = owed.pop_first() {
             return Err(AuditError::Hold(unheld));
+        }
+        let for_others = self.books.held_for_others(&self.network, self.header.shard);
+        for &(slot, id) in slots.iter().filter(|_| self.books.has_format_3) {
+            if self.books.cooperatives[slot].added.position.held != for_others[slot] {
+                return Err(AuditError::Position(id));
+            }
         }
         let is_counted =
             |request| self.books.counts_return(&self.network, self.header.shard, request);

@@ -27,7 +27,7 @@ pub struct Branch<'a> {
     ledger: &'a Ledger,
     drafts: &'a [&'a Draft],
     header: &'a Header,
-    books: &'a Books,
+    pub(crate) books: &'a Books,
 }
 
 impl<'a> Branch<'a> {

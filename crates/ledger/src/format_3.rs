@@ -7,7 +7,9 @@
 //! child's to the new. So a replay, a snapshot and a rebuild need nothing of their own to cross the boundary.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{Departure, Digest, Domain, Header, RequestId, Switch, format};
+use tallyport_protocol::{
+    Departure, Digest, Domain, Header, NetPosition, RequestId, Switch, format,
+};
 
 use crate::{
     books::Books,
@@ -45,6 +47,8 @@ pub(crate) struct CooperativeAdditions {
     pub clock: OwnClock,
     /// Its leaf has them. A slot that it has left keeps those up to its own.
     pub departures: Vec<Departure>,
+    /// Its leaf has it.
+    pub position: NetPosition,
 }
 
 impl CooperativeAdditions {

@@ -1,9 +1,10 @@
-//! Handing the tables of once-keys to a successor network, which has the records but none of their holders' receipts.
+//! Handing the positions and the tables of once-keys to a successor network, which has the records but none of their holders' receipts.
 
 use std::collections::BTreeMap;
 
 use tallyport_protocol::{
-    CooperativeId, Inheritance, InheritedTable, OnceRecord, OnceState, OnceTable, Reason,
+    Amount, CooperativeId, Inheritance, InheritedTable, NetPosition, OnceRecord, OnceState,
+    OnceTable, Reason,
 };
 
 use crate::{Ledger, books::Books, commit::KeyTable};
@@ -13,6 +14,14 @@ impl Ledger {
     pub fn switched_ms(&self) -> Option<u64> {
         let dates = self.books.cooperatives.iter().map(|own| own.added.switched_ms);
         self.books.has_format_3.then(|| dates.max().unwrap_or(0))
+    }
+
+    /// Its cooperatives' positions as a successor gets them. That has no reservation and no undecided transfer, so nothing is held.
+    pub fn closing_positions(&self) -> impl Iterator<Item = (CooperativeId, NetPosition)> {
+        let closing = self.held().into_iter().map(|(slot, id)| {
+            (id, NetPosition { held: Amount::ZERO, ..self.books.cooperatives[slot].added.position })
+        });
+        closing.filter(|(_, it)| *it != NetPosition::default())
     }
 
     /// Its tables as a successor gets them.
@@ -49,8 +58,11 @@ impl Ledger {
 }
 
 impl Books {
-    /// Gives the founders of a shard their tables.
+    /// Gives the founders of a shard their positions and their tables.
     pub fn inherit(&mut self, residents: &[CooperativeId], keys: &Inheritance) {
+        for (own, id) in self.cooperatives.iter_mut().zip(residents) {
+            own.added.position = keys.positions.get(id).copied().unwrap_or_default();
+        }
         for (&(id, table), InheritedTable { floor_ms, records }) in &keys.tables {
             if let Ok(slot) = residents.binary_search(&id) {
                 let records = records.iter().map(|(&key, &record)| (key, record)).collect();

@@ -38,6 +38,7 @@ impl Credentials {
         Rights {
             cooperatives: self.cooperatives.keys().copied().collect(),
             auditor: self.auditor.is_some(),
+            agent: false,
         }
     }
 

@@ -50,12 +50,19 @@ pub struct Rights {
     pub cooperatives: BTreeSet<CooperativeId>,
     /// Whether it may read everything.
     pub auditor: bool,
+    /// Whether it is the settlement agent, which may read every cooperative's position.
+    pub agent: bool,
 }
 
 impl Rights {
     /// Whether the client may see this cooperative's accounts and decisions.
     pub fn may_read(&self, cooperative: CooperativeId) -> bool {
         self.auditor || self.cooperatives.contains(&cooperative)
+    }
+
+    /// Whether it may see this cooperative's position and caps.
+    pub fn may_read_position(&self, cooperative: CooperativeId) -> bool {
+        self.agent || self.may_read(cooperative)
     }
 
     /// The shards of its cooperatives.

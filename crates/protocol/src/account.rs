@@ -28,10 +28,19 @@ pub enum AccountStatus {
     Unknown,
     /// It can pay and be paid.
     Open,
-    /// It can do neither, for now.
+    /// It can do neither, for now. From format 3 on it can return a credit, as a blocked one can.
     Frozen,
     /// It can do neither, for good.
     Closed,
+    /// It can be paid, and cannot pay. Only format 3 has this.
+    Blocked,
+}
+
+impl AccountStatus {
+    /// Whether such an account can be paid.
+    pub fn takes_credits(self) -> bool {
+        matches!(self, Self::Open | Self::Blocked)
+    }
 }
 
 /// An account's state.

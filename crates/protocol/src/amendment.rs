@@ -15,9 +15,9 @@ use rand::CryptoRng;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Bounds, CertifiedBooks, CooperativeId, Council, Digest, Domain, Limits, Network, NewShard,
-    OnceTable, Pacing, ProofError, PublicKey, QUORUM, REPLICAS, Rekey, RekeyError, ReplicaId,
-    Resume, SecretKey, ShardId, Signature,
+    Amount, Bounds, Cap, CertifiedBooks, CooperativeId, Council, Digest, Domain, Limits, Network,
+    NewShard, OnceTable, Order, Pacing, ProofError, PublicKey, QUORUM, REPLICAS, Rekey, RekeyError,
+    ReplicaId, Resume, SecretKey, ShardId, Signature,
 };
 
 const AMENDMENT: Domain = Domain::new("tallyport amendment");
@@ -98,6 +98,8 @@ pub enum Change {
     Copy { cooperative: CooperativeId, to: ShardId } = 19,
     /// Makes the shard that has a cooperative's copy its home.
     Move { cooperative: CooperativeId } = 20,
+    /// States one of a cooperative's caps, or with [`Cap::NONE`] lifts it. It needs format 3.
+    Cap { cooperative: CooperativeId, cap: Cap, amount: Amount } = 21,
 }
 
 impl Change {
@@ -121,6 +123,9 @@ impl Change {
                 KeyLimit { cooperative, table, .. },
                 KeyLimit { cooperative: whose, table: which, .. },
             ) => (cooperative, table) == (whose, which),
+            (Cap { cooperative, cap, .. }, Cap { cooperative: whose, cap: which, .. }) => {
+                (cooperative, cap) == (whose, which)
+            }
             _ => false,
         }
     }
@@ -406,6 +411,8 @@ pub enum Step {
     Fence(Signed<Fence>),
     /// Gives a cooperative another signing key. It begins no epoch.
     Rekey(Box<Rekey>),
+    /// Does what the settlement agent has ordered, before the block's requests. It begins no epoch.
+    Order(Box<Order>),
 }
 
 impl Step {
@@ -414,6 +421,9 @@ impl Step {
         let (signed, executed_by) = match self {
             Self::Fence(signed) => return signed.check(network),
             Self::Rekey(rekey) => return Ok(rekey.check(network)?),
+            Self::Order(order) => {
+                return order.is_true(network).then_some(()).ok_or(AmendmentError::FalseOrder);
+            }
             Self::Amendment { signed, executed_by } => (signed, executed_by),
         };
         let amended = network.amended(signed.clone())?;
@@ -430,6 +440,8 @@ impl Step {
 pub enum AmendmentError {
     #[error(transparent)]
     Rekey(#[from] RekeyError),
+    #[error("it is not an order of the present settlement agent, in format 3")]
+    FalseOrder,
     #[error("it is for another network")]
     OtherNetwork,
     #[error("number {number} has been used, and the next amendment is number {next}")]

@@ -197,10 +197,7 @@ impl Inputs {
         {
             return Err(InvalidInputs::TooLarge);
         }
-        // A program of format 2 could not even read such a block.
-        if !network.has_once_keys() && previews.iter().any(|it| it.request.once.is_some()) {
-            return Err(Malformed::OnceKeysOff.into());
-        }
+        previews.iter().try_for_each(|it| it.request.check_format(network))?;
         if proofs.len() != deliveries.len()
             || !deliveries.is_sorted_by(|a, b| a.source < b.source)
             || deliveries.iter().any(|delivery| delivery.source == shard)

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::{
-    Amount, Change, Charter, Cooperative, CooperativeId, Council, Directory, Limits, Manifest,
+    Amount, Cap, Change, Charter, Cooperative, CooperativeId, Council, Directory, Limits, Manifest,
     OnceTable, PublicKey, REPLICAS, Replica, ReplicaId, Resume, Roster, ShardId,
 };
 
@@ -40,6 +40,8 @@ pub struct Membership {
     pub limits: Option<Limits>,
     /// The most once-keys in each of its tables, where the council has stated that.
     pub key_limits: [Option<u64>; 2],
+    /// Its caps, by [index](Cap::index), where the council has stated them.
+    pub caps: [Option<Amount>; 2],
     /// Whether its accounts can neither pay, be paid nor change.
     pub is_suspended: bool,
     /// The shard to which it is being copied. Its limits count there too.
@@ -54,6 +56,7 @@ impl Membership {
             recovery: Some(recovery),
             limits: Some(limits),
             key_limits: [None; 2],
+            caps: [None; 2],
             is_suspended: false,
             destination: None,
             highest: limits,
@@ -173,6 +176,15 @@ impl Bylaws {
             }
             Change::KeyLimit { cooperative, table, keys } => {
                 self.of(cooperative)?.key_limits[table.index()] = Some(keys);
+            }
+            Change::Cap { cooperative, cap, amount } => {
+                if self.format < 3 {
+                    return Err("a cap needs format 3".to_owned());
+                }
+                if amount > Cap::NONE {
+                    return Err("a cap is at most 2^53 - 1 minor units".to_owned());
+                }
+                self.of(cooperative)?.caps[cap.index()] = Some(amount);
             }
             Change::Copy { cooperative, to } => {
                 holder(manifest, to.replica(0))?;

@@ -46,6 +46,12 @@ pub enum Reason {
     NoSuchReservation,
     /// A co-payer's signature is false.
     NotSigned,
+    /// The account is blocked for debits.
+    AccountBlocked,
+    /// The credit is more than its payer's cooperative may pay at once.
+    OverMaxPayment,
+    /// The debit would take its cooperative beyond its net debit cap.
+    OverNetDebitCap,
 }
 
 impl Reason {

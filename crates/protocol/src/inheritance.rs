@@ -1,16 +1,18 @@
 //! The once-keys that a successor network takes over with its opening balances, so that nothing pays on both networks.
+//! Each cooperative's position and caps come with them.
 //!
 //! They are a text file, which an export writes and nobody edits:
 //!
 //! ```text
 //! tallyport once-keys 3
 //! closed CLOSED_MS since SINCE_MS
+//! position COOPERATIVE PAID SETTLED SETTLEMENTS LAST_SETTLEMENT CAP_ORDERS COUNCILS_CAPS AGENTS_CAPS
 //! table COOPERATIVE TABLE FLOOR_MS
 //! NAME LINE HOLDER STATE TAG UNTIL_MS KEPT_UNTIL_MS STEADY_LEFT_MS
 //! end DIGEST
 //! ```
 //!
-//! Each table's line is followed by those of its records. The digest is that of all the lines before it.
+//! Each table's line is followed by those of its records. Each pair of caps is two amounts, with 2^53 - 1 for none. The digest is that of all the lines before it.
 
 use std::{collections::BTreeMap, fmt::Write};
 
@@ -20,7 +22,8 @@ use serde::{
 };
 
 use crate::{
-    CooperativeId, Digest, Domain, OnceKey, OnceName, OnceRecord, OnceState, OnceTable, format,
+    Amount, Cap, CooperativeId, Digest, Domain, MAX_EXACT, NetPosition, OnceKey, OnceName,
+    OnceRecord, OnceState, OnceTable, format,
 };
 
 const INHERITANCE: Domain = Domain::new("tallyport inheritance");
@@ -34,6 +37,8 @@ pub struct Inheritance {
     pub since_ms: u64,
     /// Those that have ever had a record.
     pub tables: BTreeMap<(CooperativeId, OnceTable), InheritedTable>,
+    /// Those that are not as at genesis. None holds anything.
+    pub positions: BTreeMap<CooperativeId, NetPosition>,
 }
 
 /// One table. No holder in it is undecided, and its steady clock is at 0.
@@ -79,8 +84,19 @@ impl Inheritance {
     }
 
     fn lines(&self) -> String {
-        let Self { closed_ms, since_ms, tables } = self;
+        let Self { closed_ms, since_ms, tables, positions } = self;
         let mut text = format!("{}3\nclosed {closed_ms} since {since_ms}\n", Self::MARK);
+        for (cooperative, it) in positions {
+            let NetPosition { paid, settled, settlements, last_settlement, cap_orders, .. } = it;
+            _ = write!(
+                text,
+                "position {cooperative} {paid} {settled} {settlements} {last_settlement} {cap_orders}"
+            );
+            for cap in it.caps.iter().chain(&it.agents_caps) {
+                _ = write!(text, " {}", cap.unwrap_or(Cap::NONE).0);
+            }
+            text.push('\n');
+        }
         for ((cooperative, table), InheritedTable { floor_ms, records }) in tables {
             _ = writeln!(text, "table {cooperative} {table} {floor_ms}");
             for (OnceKey { name, line }, record) in records {
@@ -108,6 +124,10 @@ impl Inheritance {
             match Vec::from_iter(lines.next()?.split(' '))[..] {
                 ["closed", closed_ms, "since", since_ms] => {
                     (all.closed_ms, all.since_ms) = (date(closed_ms)?, date(since_ms)?);
+                }
+                ["position", cooperative, ref figures @ ..] => {
+                    all.positions
+                        .insert(CooperativeId(cooperative.parse().ok()?), position(figures)?);
                 }
                 ["table", cooperative, table, floor_ms] => {
                     let whose = (CooperativeId(cooperative.parse().ok()?), named(table)?);
@@ -144,6 +164,25 @@ impl Inheritance {
     }
 }
 
+fn position(figures: &[&str]) -> Option<NetPosition> {
+    let &[paid, settled, settlements, last_settlement, cap_orders, a, b, c, d] = figures else {
+        return None;
+    };
+    let signed = |it: &str| it.parse::<i64>().ok().filter(|it| it.unsigned_abs() <= MAX_EXACT);
+    let natural = |it| u64::try_from(signed(it)?).ok();
+    let cap = |it| natural(it).map(|it| Cap::stated(Amount(it)));
+    Some(NetPosition {
+        paid: signed(paid)?,
+        held: Amount::ZERO,
+        settled: signed(settled)?,
+        settlements: natural(settlements)?,
+        last_settlement: last_settlement.parse().ok()?,
+        caps: [cap(a)?, cap(b)?],
+        agents_caps: [cap(c)?, cap(d)?],
+        cap_orders: natural(cap_orders)?,
+    })
+}
+
 fn date(text: &str) -> Option<u64> {
     text.parse().ok().filter(|&it| it < 1 << 48)
 }
@@ -175,7 +214,7 @@ mod tests {
         });
         let table = InheritedTable { floor_ms: 4, records: records.collect() };
         let tables = [((CooperativeId(3), OnceTable::Payrolls), table)].into();
-        let all = Inheritance { closed_ms: 9, since_ms: 2, tables };
+        let all = Inheritance { closed_ms: 9, since_ms: 2, tables, positions: BTreeMap::new() };
         let text = all.to_text();
         assert!(
             text.ends_with(

@@ -131,11 +131,13 @@ pub enum AccountChange {
     /// Refuses its new debits at once. Votes already given stand, so another shard may credit it
     /// until that shard has heard of the freeze.
     Freeze,
-    /// Ends a freeze.
+    /// Ends a freeze or a block.
     Unfreeze,
     /// Ends it for good. It must have no balance, no hold and no pending credit, and it waits until
     /// every shard that could credit it on a standing vote has heard.
     Close,
+    /// Refuses its new debits at once, and lets credits in, in place of any freeze. It needs format 3.
+    Block,
 }
 
 /// What a request asks for.
@@ -212,6 +214,8 @@ pub enum Malformed {
     Once,
     #[error("once-keys need format 3, which the council has not switched on")]
     OnceKeysOff,
+    #[error("blocking an account needs format 3, which the council has not switched on")]
+    BlocksOff,
     #[error("the frame is malformed: {0}")]
     Frame(&'static str),
 }
@@ -370,18 +374,27 @@ impl Request {
         {
             return Err(Malformed::EndToEndOff);
         }
-        match &self.once {
-            Some(_) if !network.has_once_keys() => return Err(Malformed::OnceKeysOff),
-            Some(once) if self.transfer().is_none() || once.also == Some(once.name) => {
-                return Err(Malformed::Once);
-            }
-            _ => {}
+        self.check_format(network)?;
+        if let Some(once) = &self.once
+            && (self.transfer().is_none() || once.also == Some(once.name))
+        {
+            return Err(Malformed::Once);
         }
         let own = self.action.first_account()?;
         if own.cooperative != submitter {
             return Err(Malformed::ForeignAccount(own));
         }
         network.shard_of(submitter).ok_or(Malformed::UnknownSubmitter(submitter))
+    }
+
+    /// Refuses what the programs of this epoch's format could not even read.
+    pub fn check_format(&self, network: &Network) -> Result<(), Malformed> {
+        match self.action {
+            _ if network.has_format_3() => Ok(()),
+            _ if self.once.is_some() => Err(Malformed::OnceKeysOff),
+            Action::Account(_, AccountChange::Block) => Err(Malformed::BlocksOff),
+            _ => Ok(()),
+        }
     }
 
     /// The cooperatives that must sign, ascending. One that does not exist cannot, and its debit

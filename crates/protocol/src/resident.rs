@@ -7,8 +7,8 @@ use std::io;
 use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 
 use crate::{
-    Amount, Backdated, Certified, CooperativeId, Digest, Domain, Era, Header, Holds, Network,
-    OnceSummary, OnceTable, ProofError, Salt, Series,
+    Amount, Backdated, Certified, CooperativeId, Digest, Domain, Era, Header, Holds, NetPosition,
+    Network, OnceSummary, OnceTable, ProofError, Salt, Series,
     merkle::{Place, Tree},
 };
 
@@ -48,6 +48,8 @@ pub struct Resident {
     pub switch: Option<Switch>,
     /// How each of its earlier [stays](crate::Directory::stays) ended, oldest first.
     pub departures: Vec<Departure>,
+    /// Where it stands against the others, and its caps.
+    pub position: NetPosition,
 }
 
 /// How far a cooperative's two series had got when it left a shard. That shard keeps those entries.
@@ -89,20 +91,23 @@ pub struct Switch {
     pub earlier_entries: u64,
 }
 
-/// One byte says which of the last four fields follow. So a leaf without the last three has the bytes of format 2.
+/// One byte says which of the last five fields follow. So a leaf without the last four has the bytes of format 2.
 impl BorshSerialize for Resident {
     fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
         let Self { cooperative, index, accounts, account_count, total, issued, .. } = self;
         let Self { entries, notices, reservations, era, holds, backdated, once, switch, .. } = self;
+        let position = Some(&self.position).filter(|&it| *it != NetPosition::default());
         let flags = u8::from(backdated.is_some())
             | u8::from(once.is_some()) << 1
             | u8::from(switch.is_some()) << 2
-            | u8::from(!self.departures.is_empty()) << 3;
+            | u8::from(!self.departures.is_empty()) << 3
+            | u8::from(position.is_some()) << 4;
         (cooperative, index, accounts, account_count, total, issued).serialize(out)?;
         (entries, notices, reservations, era, holds, flags).serialize(out)?;
         backdated.iter().try_for_each(|it| it.serialize(out))?;
         once.iter().try_for_each(|it| it.serialize(out))?;
         switch.iter().try_for_each(|it| it.serialize(out))?;
+        position.iter().try_for_each(|it| it.serialize(out))?;
         if self.departures.is_empty() { Ok(()) } else { self.departures.serialize(out) }
     }
 }
@@ -114,7 +119,7 @@ impl BorshDeserializeBounded for Resident {
     ) -> io::Result<Self> {
         let (cooperative, index, accounts, account_count, total, issued) =
             BorshDeserializeBounded::deserialize_bounded_alloc(reader, budget)?;
-        let (entries, notices, reservations, era, holds, flags @ 0..16_u8) =
+        let (entries, notices, reservations, era, holds, flags @ 0..32_u8) =
             BorshDeserializeBounded::deserialize_bounded_alloc(reader, budget)?
         else {
             return Err(io::Error::new(io::ErrorKind::InvalidData, "a leaf has unknown parts"));
@@ -126,6 +131,12 @@ impl BorshDeserializeBounded for Resident {
         let once = once.transpose()?;
         let switch = (flags & 4 != 0).then(|| Switch::deserialize_bounded_alloc(reader, budget));
         let switch = switch.transpose()?;
+        let position =
+            (flags & 16 != 0).then(|| NetPosition::deserialize_bounded_alloc(reader, budget));
+        let position = position.transpose()?;
+        if position == Some(NetPosition::default()) {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "a leaf has an empty position"));
+        }
         let departures =
             (flags & 8 != 0).then(|| Vec::deserialize_bounded_alloc(reader, budget)).transpose()?;
         if departures.as_ref().is_some_and(Vec::is_empty) {
@@ -147,6 +158,7 @@ impl BorshDeserializeBounded for Resident {
             once,
             switch,
             departures: departures.unwrap_or_default(),
+            position: position.unwrap_or_default(),
         })
     }
 }

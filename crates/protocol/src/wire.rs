@@ -119,6 +119,15 @@ pub enum ToReplica {
     OlderClients(u8),
     /// Asks how far its shard is with copying and moving a cooperative.
     Moving(Serial, CooperativeId),
+    /// Like [`Self::Read`], for a cooperative's leaf, which has its position. The settlement agent may ask for any.
+    Position {
+        /// Repeated in the answer.
+        serial: Serial,
+        /// Whose.
+        cooperative: CooperativeId,
+        /// The oldest block that the client will accept.
+        min_height: u64,
+    },
 }
 
 impl ToReplica {
@@ -132,8 +141,8 @@ impl ToReplica {
     /// Whether a message is a read, without decoding it. The questions with which a payer asks after a late
     /// decision are not.
     pub fn is_read(encoded: &[u8]) -> bool {
-        // The tags of `Read`, `Entries`, `AttestAbsence`, `List` and `OnceKeys`.
-        matches!(encoded.first(), Some(2 | 5 | 12 | 21 | 24))
+        // The tags of `Read`, `Entries`, `AttestAbsence`, `List`, `OnceKeys` and `Position`.
+        matches!(encoded.first(), Some(2 | 5 | 12 | 21 | 24 | 27))
     }
 
     /// Decodes a client's frame. It has at most [`MAX_ITEMS`] items, so it needs little spare room.
@@ -216,6 +225,8 @@ pub enum ToClient {
     FormerEntries(Serial, Vec<ExtractProof>),
     /// The answer to a [question about a move](ToReplica::Moving).
     Moving(Serial, MoveReport),
+    /// The answer to a [question for a position](ToReplica::Position).
+    Position(Serial, Box<CountProof>),
 }
 
 impl ToClient {

@@ -4,7 +4,7 @@ An account is `"COOP:MEMBER"`, amounts are whole minor units, and times are mill
 """
 
 from .absence import Absence, verify_absence
-from .books import Account, Entry, Found, Progress
+from .books import Account, Caps, Entry, Found, Progress
 from .client import Client
 from .credit import Credit, verify_credit
 from .errors import (
@@ -43,6 +43,7 @@ __all__ = [
     "AccountChange",
     "AccountList",
     "AwaitingSignatures",
+    "Caps",
     "Change",
     "Client",
     "Committed",

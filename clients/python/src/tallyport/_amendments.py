@@ -135,6 +135,24 @@ class _KeyLimit(Table):
         return to.with_member(self.cooperative, replace(member, key_limits=limits))
 
 
+class _Cap(Table):
+    kind: Literal["cap"]
+    cooperative: U32
+    cap: Literal["max_payment", "net_debit_cap"]
+    amount: U64
+
+    def encode(self) -> bytes:
+        which = uint(8, self.cap == "net_debit_cap")
+        return uint(32, self.cooperative) + which + uint(64, self.amount)
+
+    def apply(self, to: Directory) -> Directory:
+        """No receipt depends on a cap, but an unsound one voids its amendment."""
+        to.member(self.cooperative)
+        if to.format < 3 or self.amount >= 2**53:
+            raise InvalidManifest("a cap needs format 3, and is at most 2^53 - 1")
+        return to
+
+
 class _SwitchFormat(Table):
     kind: Literal["format"]
     format: U32
@@ -158,6 +176,7 @@ _Change = Annotated[
     | _ReplaceKeys
     | _ReplaceLimits
     | _KeyLimit
+    | _Cap
     | Rules
     | Timing
     | Move
@@ -193,6 +212,7 @@ _TAGS = {
     "add_shard": 18,
     "copy": 19,
     "move": 20,
+    "cap": 21,
 }
 
 

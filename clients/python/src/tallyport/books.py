@@ -10,13 +10,34 @@ class Account:
     """An account, as of the block at `height`."""
 
     account: str
-    status: Literal["open", "frozen", "closed"]
+    status: Literal["open", "blocked", "frozen", "closed"]
     balance: int
     """Its money, including what is held."""
     held: int
     """What reservations and transfers under way may yet take."""
     shard: int
     height: int
+
+
+@dataclass(frozen=True)
+class Caps:
+    """The cooperative's caps and the position that they bound, as of the block at `height`."""
+
+    net_debit: int
+    """`paid + held - settled`. It is negative if the other cooperatives owe this one."""
+    paid: int
+    """What it has paid to others, less the credits from them that its shard has applied."""
+    held: int
+    """What its reservations and its transfers under way hold for others."""
+    settled: int
+    """The sum of its settlements. What it has paid in is positive."""
+    settlements: int
+    height: int
+    max_payment: int | None = None
+    """The most that one transfer may pay to one account of another cooperative."""
+    net_debit_cap: int | None = None
+    headroom: int | None = None
+    """`net_debit_cap - net_debit`, if there is such a cap."""
 
 
 @dataclass(frozen=True)

@@ -18,7 +18,7 @@ from ._connections import Connections
 from ._http import Patience, call
 from ._submission import Submission, fetch_receipt, has_co_payers, verify_following
 from ._undated import UndatedSubmission
-from .books import Account, Entry, Found, Progress
+from .books import Account, Caps, Entry, Found, Progress
 from .credit import Credit, verify_credit
 from .errors import InvalidReceipt, Refused, Unavailable
 from .ibans import iban
@@ -49,6 +49,7 @@ _WEBHOOK = TypeAdapter(WebhookStatus)
 _PROGRESS = TypeAdapter(Progress)
 _ACCOUNTS, _BALANCE = TypeAdapter(_wire.Accounts), TypeAdapter(DatedBalance)
 _POSITIONS = TypeAdapter(Positions)
+_CAPS = TypeAdapter(Caps)
 _NOTICES, _RESERVATION = TypeAdapter(_wire.Notices), TypeAdapter(Reservation)
 
 
@@ -196,7 +197,7 @@ class Client:
     def change_account(
         self, account: str, change: Change, *, idempotency_key: str | UUID
     ) -> Outcome:
-        """Opens, freezes, unfreezes or closes an account, in the manner of `transfer`."""
+        """Opens, blocks, freezes, unfreezes or closes an account, in the manner of `transfer`."""
         if change not in get_args(Change):
             raise ValueError(must_be("change", f"one of {get_args(Change)}", repr(change)))
         path = f"/v1/accounts/{_arguments.account(account)}/{change}"
@@ -339,6 +340,10 @@ class Client:
         found = self._ask(_ACCOUNT, "GET", f"/v1/accounts/{_arguments.account(account)}")
         _check_subject(account, found.account)
         return found
+
+    def caps(self) -> Caps:
+        """The cooperative's caps, and how much it may still pay to others."""
+        return self._ask(_CAPS, "GET", "/v1/caps")
 
     def statement(
         self,

@@ -52,7 +52,7 @@ class ListedAccount:
     """An account in a list."""
 
     account: str
-    status: Literal["open", "frozen", "closed"]
+    status: Literal["open", "blocked", "frozen", "closed"]
     """Its status now, whatever the date of the list."""
     balance: int
 

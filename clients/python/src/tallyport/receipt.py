@@ -131,6 +131,9 @@ def _check_request(request: Request, network: Network, epoch: int) -> None:
         raise InvalidReceipt("request", "its submitter is not in this network")
     if request.expires_ms > int.from_bytes(request.id.bytes[:6], "big") + _MAX_LIFETIME_MS:
         raise InvalidReceipt("request", "its request expires too late")
+    is_block = not isinstance(request.action, TransferAction) and request.action.change == "block"
+    if is_block and network.format_in(epoch) < 3:
+        raise InvalidReceipt("request", "it blocks an account before format 3")
     if (once := request.once) is not None:
         if network.format_in(epoch) < 3:
             raise InvalidReceipt("request", "it has a once-key from before format 3")

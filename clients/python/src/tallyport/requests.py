@@ -15,7 +15,7 @@ RETURN_REASON = "[A-Z0-9]{4}"
 """The form of ISO 20022's codes."""
 
 # The order of each is that of their tags in a receipt.
-Change = Literal["open", "freeze", "unfreeze", "close"]
+Change = Literal["open", "freeze", "unfreeze", "close", "block"]
 Reason = Literal[
     "insufficient_funds",
     "funds_held",
@@ -31,6 +31,9 @@ Reason = Literal[
     "not_returnable",
     "no_such_reservation",
     "not_signed",
+    "account_blocked",
+    "over_max_payment",
+    "over_net_debit_cap",
 ]
 Kind = Literal["payment", "return", "reserve", "accept", "reject", "issue", "redeem", "expire"]
 OnceTable = Literal["payments", "payrolls"]

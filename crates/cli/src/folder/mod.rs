@@ -240,7 +240,7 @@ impl NetworkFolder {
 
     /// Each key here that can open a link, alone: the auditor's, and then the cooperatives'. None has been checked.
     pub fn each_key_at_hand(&self) -> impl Iterator<Item = Credentials> {
-        let alone = |id| Rights { cooperatives: [id].into(), auditor: false };
+        let alone = |id| Rights { cooperatives: [id].into(), ..Rights::default() };
         let auditor = Rights { auditor: true, ..Rights::default() };
         let rights = [auditor].into_iter().chain(self.cooperatives_at_hand().map(alone));
         rights.filter_map(|rights| self.read_keys(&rights).ok())
@@ -263,7 +263,7 @@ impl NetworkFolder {
     ) -> Result<Credentials> {
         self.credentials_for(&Rights {
             cooperatives: cooperatives.into_iter().collect(),
-            auditor: false,
+            ..Rights::default()
         })
     }
 
@@ -311,7 +311,11 @@ impl NetworkFolder {
         &self,
         cooperatives: impl Iterator<Item = CooperativeId>,
     ) -> Result<Credentials> {
-        self.credentials_for(&Rights { cooperatives: cooperatives.collect(), auditor: true })
+        self.credentials_for(&Rights {
+            cooperatives: cooperatives.collect(),
+            auditor: true,
+            agent: false,
+        })
     }
 
     /// Reads keys and checks them. It asks the replicas for amendments before it calls one wrong.

@@ -1,15 +1,15 @@
-//! Asking for a list of accounts or of once-keys, and for the requests behind some digests.
+//! Asking for a list of accounts or of once-keys, for a position, and for the requests behind some digests.
 
 use std::collections::BTreeMap;
 
 use tallyport_protocol::{
-    AccountId, Digest, ListingProof, OnceKey, OnceProof, OnceRange, ReplicaId, Request, RequestKey,
-    ShardId, wire::Serial,
+    AccountId, CooperativeId, CountProof, Digest, ListingProof, OnceKey, OnceProof, OnceRange,
+    ReplicaId, Request, RequestKey, ShardId, wire::Serial,
 };
 use tokio::sync::oneshot;
 
 use super::{Answer, Core, hearing::Lie, questions::Question};
-use crate::{OnceRecords, answers::Listing, clock::Moment};
+use crate::{OnceRecords, ProvedPosition, answers::Listing, clock::Moment};
 
 impl Core {
     pub fn list(&mut self, now: Moment, first: AccountId) -> Answer<Listing> {
@@ -28,6 +28,18 @@ impl Core {
         let (reply, answer) = oneshot::channel();
         let (shard, min_height) = self.whereabouts(range.cooperative);
         let question = Question::OnceKeys { shard, range, min_height, reply };
+        self.ask(now, question, now.saturating_add(self.deadline));
+        answer
+    }
+
+    pub fn net_position(
+        &mut self,
+        now: Moment,
+        cooperative: CooperativeId,
+    ) -> Answer<Option<ProvedPosition>> {
+        let (reply, answer) = oneshot::channel();
+        let (shard, min_height) = self.whereabouts(cooperative);
+        let question = Question::Position { shard, cooperative, min_height, reply };
         self.ask(now, question, now.saturating_add(self.deadline));
         answer
     }
@@ -66,6 +78,34 @@ impl Core {
             let accounts = proof.check(&self.network, first)?;
             if let Some(Question::List { reply, .. }) = self.questions.close(serial) {
                 let _ = reply.send(Listing { resident: proof.count.resident, accounts });
+            }
+        }
+        Ok(())
+    }
+
+    pub(super) fn on_position(
+        &mut self,
+        now: Moment,
+        from: ReplicaId,
+        serial: Serial,
+        mut proof: CountProof,
+    ) -> Result<(), Lie> {
+        if let Some(&Question::Position { cooperative, min_height, .. }) =
+            self.questions.awaiting(serial, from)
+            && self.accept_read(
+                now,
+                from,
+                serial,
+                (cooperative, min_height),
+                &mut proof.certified,
+            )?
+        {
+            proof.check(&self.network, cooperative)?;
+            let (position, header) = (proof.resident.position, &proof.certified.header);
+            let height = self.network.height_for(cooperative, header);
+            if let Some(Question::Position { reply, .. }) = self.questions.close(serial) {
+                let _ = reply
+                    .send(header.has_format_3().then_some(ProvedPosition { position, height }));
             }
         }
         Ok(())

@@ -116,7 +116,10 @@ impl Execution<'_> {
         let possible = id.member < self.network.rules().member_limit;
         match (account.status, change) {
             (AccountStatus::Unknown, AccountChange::Open) if possible => Ok(AccountStatus::Open),
-            (AccountStatus::Unknown, _) => Err(refusal(Reason::UnknownAccount)),
+            // No block of format 1 has such a request.
+            (AccountStatus::Unknown, _) | (_, AccountChange::Block) => {
+                Err(refusal(Reason::UnknownAccount))
+            }
             (AccountStatus::Closed, _) => Err(refusal(Reason::AccountClosed)),
             (_, AccountChange::Open) => Err(refusal(Reason::AccountExists)),
             (_, AccountChange::Freeze) => Ok(AccountStatus::Frozen),

@@ -11,7 +11,7 @@ impl Workspace<'_> {
         postings.iter().try_for_each(|&Posting { leg, side, account, amount }| {
             let account = self.get(account);
             let reason = match account.status {
-                AccountStatus::Unknown => Reason::UnknownAccount,
+                AccountStatus::Unknown | AccountStatus::Blocked => Reason::UnknownAccount,
                 AccountStatus::Frozen => Reason::AccountFrozen,
                 AccountStatus::Closed => Reason::AccountClosed,
                 AccountStatus::Open if side == Side::Credit => return Ok(()),

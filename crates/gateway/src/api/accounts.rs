@@ -20,7 +20,7 @@ use crate::{Gateway, dispatcher::Refusal};
 #[derive(Serialize, ToSchema)]
 pub struct Account {
     account: AccountNumber,
-    #[schema(value_type = String, pattern = "^(open|frozen|closed)$")]
+    #[schema(value_type = String, pattern = "^(open|blocked|frozen|closed)$")]
     status: AccountStatus,
     /// Its money, including what is held.
     balance: u64,

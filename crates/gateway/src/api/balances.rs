@@ -72,7 +72,7 @@ pub struct AccountList {
 pub struct ListedAccount {
     account: AccountNumber,
     /// Its status now, whatever the date of the list.
-    #[schema(value_type = String, pattern = "^(open|frozen|closed)$")]
+    #[schema(value_type = String, pattern = "^(open|blocked|frozen|closed)$")]
     status: AccountStatus,
     /// It includes what was held, and is 0 if the account was opened later.
     balance: u64,

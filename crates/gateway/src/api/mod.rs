@@ -3,6 +3,7 @@
 mod accounts;
 mod balances;
 mod batch;
+mod caps;
 mod credits;
 mod documented;
 mod entry;
@@ -115,6 +116,7 @@ pub fn router(gateway: &Arc<Gateway>) -> Router {
         .routes(routes!(balances::export_accounts))
         .routes(routes!(positions::get_positions))
         .routes(routes!(positions::export_positions))
+        .routes(routes!(caps::get_caps))
         .routes(routes!(credits::get_credit_proof))
         .routes(routes!(paging::get_statement))
         .routes(routes!(statements::export_statement))

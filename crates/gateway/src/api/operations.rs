@@ -99,7 +99,7 @@ pub async fn get_metrics(gateway: Shared) -> impl IntoResponse {
         gateway.metrics.feed_cursor.set(progress.latest as i64);
         gateway.metrics.uncopied_entries.set(progress.remaining as i64);
     }
-    gateway.metrics.count_once_keys(gateway.client(), gateway.dispatcher.cooperative).await;
+    gateway.metrics.ask_shard(gateway.client(), gateway.dispatcher.cooperative).await;
     (
         [(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)],
         gateway.metrics.to_text(&gateway.dispatcher.client),

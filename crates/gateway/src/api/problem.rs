@@ -230,6 +230,15 @@ fn advice(reason: AbortReason) -> &'static str {
         Reason::AccountFrozen => {
             "This key will never apply. Have the account unfrozen, and only then use a new key."
         }
+        Reason::AccountBlocked => {
+            "This key will never pay. The account is blocked for debits. Have it unfrozen, and only then use a new key."
+        }
+        Reason::OverMaxPayment => {
+            "This key will never pay. The amount is over the cooperative's maximum payment, which /v1/caps shows."
+        }
+        Reason::OverNetDebitCap => {
+            "This key will never pay. Wait until /v1/caps shows enough headroom, and only then use a new key."
+        }
         Reason::AccountClosed => "The account is closed for good. Use another, and a new key.",
         Reason::AccountExists => "No member number is used twice. Use another, and a new key.",
         Reason::AccountInUse => {

@@ -77,7 +77,9 @@ pub async fn pay(
     submit(gateway, key, Action::Transfer(transfer), deadline, seen).await
 }
 
-/// Open, freeze, unfreeze or close an account
+/// Open, block, freeze, unfreeze or close an account
+///
+/// A block stops its debits, and a freeze stops its credits too. Neither stops a return, and `unfreeze` ends either.
 #[utoipa::path(
     post, path = "/v1/accounts/{account}/{change}", tag = "accounts",
     params(("account" = AccountNumber, Path), ("change" = inline(Change), Path), IdempotencyKey, Wait),

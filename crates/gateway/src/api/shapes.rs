@@ -95,6 +95,7 @@ pub enum Change {
     Freeze,
     Unfreeze,
     Close,
+    Block,
 }
 
 /// Only `aborted` is a failure. `pending` may still commit, and so may `awaiting_signatures`, through
@@ -417,6 +418,7 @@ impl From<Change> for AccountChange {
             Change::Freeze => Self::Freeze,
             Change::Unfreeze => Self::Unfreeze,
             Change::Close => Self::Close,
+            Change::Block => Self::Block,
         }
     }
 }
@@ -428,6 +430,7 @@ impl From<AccountChange> for Change {
             AccountChange::Freeze => Self::Freeze,
             AccountChange::Unfreeze => Self::Unfreeze,
             AccountChange::Close => Self::Close,
+            AccountChange::Block => Self::Block,
         }
     }
 }

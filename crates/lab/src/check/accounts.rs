@@ -82,7 +82,7 @@ pub fn check(
         let Some((abort, reason)) = decline(&fate) else { continue };
         let mut blamed = (0..).zip(fate.transfer.legs()).filter(|&(leg, _)| blames(abort, leg));
         if findings.explained.binary_search(&op).is_err()
-            && !blamed.any(|(_, (account, _))| case.objection(account) == Some(reason))
+            && !blamed.any(|(leg, _)| case.objection(fate.transfer, leg as usize) == Some(reason))
         {
             verdict
                 .add(Kind::FalseDecline, format_args!("op {op} was declined, but never {reason}"));

@@ -110,16 +110,19 @@ impl<'a> Case<'a> {
 
     /// Whether anything but a lack of money stands in a transfer's way.
     pub fn may_commit(&self, transfer: &Transfer) -> bool {
-        is_well_formed(transfer) && transfer.legs().all(|(a, _)| self.objection(a).is_none())
+        is_well_formed(transfer)
+            && (0..).zip(transfer.legs()).all(|(leg, _)| self.objection(transfer, leg).is_none())
     }
 
-    /// Why an account can neither pay nor be paid.
-    pub fn objection(&self, account: Account) -> Option<Reason> {
+    /// Why the account of a leg cannot pay it, or cannot be paid it.
+    pub fn objection(&self, transfer: &Transfer, leg: usize) -> Option<Reason> {
+        let (account, _) = transfer.leg(leg)?;
         match self.opening.get(account).map(|start| start.status) {
             None => Some(Reason::UnknownAccount),
             Some(Status::Frozen) => Some(Reason::AccountFrozen),
             Some(Status::Closed) => Some(Reason::AccountClosed),
-            Some(Status::Open) => None,
+            Some(Status::Blocked) if leg < transfer.debits.len() => Some(Reason::AccountBlocked),
+            Some(Status::Open | Status::Blocked) => None,
         }
     }
 

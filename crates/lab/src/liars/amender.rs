@@ -57,7 +57,7 @@ impl Liar {
         let number = inputs.amendment.as_deref().and_then(|step| match step {
             Step::Amendment { signed, .. } => Some(signed.motion.number),
             Step::Fence(signed) => Some(signed.motion.number),
-            Step::Rekey(_) => None,
+            Step::Rekey(_) | Step::Order(_) => None,
         });
         let rival = number.and_then(|number| self.amender.rivals.get(&number));
         if let Some(signed) = rival.cloned() {
@@ -105,5 +105,6 @@ pub(super) fn strip(step: &mut Step) {
         Step::Amendment { signed, .. } => Arc::make_mut(signed).signatures.truncate(1),
         Step::Fence(signed) => signed.signatures.truncate(1),
         Step::Rekey(rekey) => rekey.number += 1,
+        Step::Order(order) => order.number += 1,
     }
 }

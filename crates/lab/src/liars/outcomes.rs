@@ -80,6 +80,7 @@ impl Liar {
             | ToReplica::Epoch(_)
             | ToReplica::Rekeys(_)
             | ToReplica::List { .. }
+            | ToReplica::Position { .. }
             | ToReplica::Block(..) => true,
         }
     }
@@ -113,6 +114,9 @@ impl Liar {
                     let (page, _) = proof.page.get_or_insert(invented);
                     page.0.iter_mut().for_each(|account| account.balance.0 |= 1 << 60);
                 }
+            }
+            ToClient::Position(_, proof) if self.tells(Lie::FalseBalances) => {
+                proof.resident.position.paid ^= 1 << 40;
             }
             ToClient::OnceKeys(_, proof) => {
                 let whose = proof.count.resident.cooperative;

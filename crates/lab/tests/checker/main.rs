@@ -359,7 +359,7 @@ fn a_decline_must_be_true_of_the_leg_that_it_blames() {
 
 #[test]
 fn a_decline_or_a_refusal_of_a_good_transfer_is_false() {
-    for reason in [UnknownAccount, AccountFrozen, AccountClosed] {
+    for reason in [UnknownAccount, AccountFrozen, AccountBlocked, AccountClosed] {
         spoiled(|story| _ = story.abort("1:2=1 > 2:2=1", reason, (1, 20)))
             .assert_finds(&[FalseDecline]);
     }
@@ -380,6 +380,19 @@ fn a_used_network_is_judged_from_its_recorded_opening() {
     story.evidence.opening = Opening::Recorded(rows);
     story.assert_finds(&[]);
     story.commit("0:0=1 > 0:1=1", &[(0, 902)]);
+    story.assert_finds(&[InvalidCommit]);
+}
+
+#[test]
+fn a_blocked_account_is_paid_and_does_not_pay() {
+    let mut story = Story::new();
+    let mut rows = Vec::from_iter(story.evidence.opening.iter());
+    rows[1].status = Status::Blocked;
+    story.evidence.opening = Opening::Recorded(rows);
+    story.commit("0:0=1 > 0:1=1", &[(0, 900)]);
+    story.abort("0:1=1 > 0:0=1", AccountBlocked, (0, 901));
+    story.assert_finds(&[]);
+    story.commit("0:1=1 > 0:0=1", &[(0, 902)]);
     story.assert_finds(&[InvalidCommit]);
 }
 

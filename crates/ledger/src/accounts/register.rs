@@ -32,9 +32,11 @@ pub(crate) struct FrozenRegister {
     index: Arc<Vec<IndexPage>>,
 }
 
-const STATUSES: [AccountStatus; 4] =
-    [AccountStatus::Unknown, AccountStatus::Open, AccountStatus::Frozen, AccountStatus::Closed];
-const HAS_HOLD: u64 = 4;
+const STATUSES: [AccountStatus; 5] = {
+    use AccountStatus::*;
+    [Unknown, Open, Frozen, Closed, Blocked]
+};
+const HAS_HOLD: u64 = 8;
 
 /// The length of an account's encoding.
 const ACCOUNT_BYTES: usize = size_of::<Account>();

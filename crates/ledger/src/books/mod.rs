@@ -211,6 +211,7 @@ impl Books {
             switch: own.added.switch(),
             once: KeyTable::summaries(&own.added.once),
             departures: own.added.departures.clone(),
+            position: own.added.position,
         }
     }
 

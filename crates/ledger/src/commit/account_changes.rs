@@ -1,7 +1,8 @@
-//! Opening, freezing and closing, none of which may take back a yes vote.
+//! Opening, blocking, freezing and closing, none of which may take back a yes vote.
 //!
 //! A freeze is decided at once. From then on the account is not debited and gets no new yes, but
-//! each home may credit it until that home has heeded the withdrawal of its standing vote.
+//! each home may credit it until that home has heeded the withdrawal of its standing vote. A block stops only
+//! debits, so it withdraws no vote.
 //!
 //! A close withdraws those votes too, and *waits* until every home has heeded that. If one has not
 //! by the vote deadline, the close is aborted, and names that shard.
@@ -76,7 +77,7 @@ impl Execution<'_> {
     ) -> Result<Started, Refusal> {
         self.check_membership(account, 0)?;
         let status = self.status_after(account, change)?;
-        if status != AccountStatus::Open {
+        if !status.takes_credits() {
             self.books.standing.withdraw(account);
         }
         if status == AccountStatus::Closed
@@ -140,6 +141,7 @@ impl Execution<'_> {
             (AccountStatus::Closed, _) => Err(refusal(Reason::AccountClosed)),
             (_, AccountChange::Open) => Err(refusal(Reason::AccountExists)),
             (_, AccountChange::Freeze) => Ok(AccountStatus::Frozen),
+            (_, AccountChange::Block) => Ok(AccountStatus::Blocked),
             (_, AccountChange::Unfreeze) => Ok(AccountStatus::Open),
             (_, AccountChange::Close) => {
                 // Pending credits are looked for here, not counted on each account, because
@@ -168,7 +170,7 @@ impl Execution<'_> {
     /// An account gets no new standing vote while a close waits for the old ones to end.
     fn offer_if_open(&mut self, id: AccountId) {
         let is_closing = self.closes.waiting.contains(&id);
-        if self.accounts.get(id).status == AccountStatus::Open && !is_closing {
+        if self.accounts.get(id).status.takes_credits() && !is_closing {
             self.books.standing.offer(id);
         }
     }

@@ -7,7 +7,7 @@ use tallyport_protocol::{
     Account, AccountId, AccountStatus, Posting, Purpose, Reason, Refusal, Side,
 };
 
-use super::Execution;
+use super::{Claim, Execution};
 use crate::accounts::Workspace;
 
 impl Execution<'_> {
@@ -16,6 +16,13 @@ impl Execution<'_> {
         postings.iter().try_for_each(|it| self.check_membership(it.account, it.leg))?;
         self.check_arrived(postings)?;
         self.accounts.check(postings)
+    }
+
+    /// The same for the legs of a payment that debits this shard from another home.
+    pub(super) fn check_claim(&self, claim: &Claim<'_>) -> Result<(), Refusal> {
+        let transfer = claim.signed.request.transfer().expect("only a transfer claims anything");
+        self.check(&claim.promise.postings)?;
+        self.check_caps(transfer, &claim.promise.postings)
     }
 
     /// Refuses a leg of a cooperative that is still on its way here. Only a shard that was added after the move asks about one.
@@ -56,18 +63,19 @@ impl Execution<'_> {
 impl Workspace<'_> {
     /// What the accounts allow. A transfer names each account once, so each posting stands alone.
     pub(super) fn check(&self, postings: &[Posting]) -> Result<(), Refusal> {
-        postings.iter().try_for_each(|&Posting { leg, side, account, amount }| {
-            let account = self.get(account);
-            let reason = match account.status {
-                AccountStatus::Unknown => Reason::UnknownAccount,
-                AccountStatus::Frozen => Reason::AccountFrozen,
-                AccountStatus::Closed => Reason::AccountClosed,
-                AccountStatus::Open if side == Side::Credit => return Ok(()),
-                AccountStatus::Open if account.balance < amount => Reason::InsufficientFunds,
-                AccountStatus::Open if account.balance - account.held < amount => Reason::FundsHeld,
-                AccountStatus::Open => return Ok(()),
-            };
-            Err(Refusal { reason, leg })
+        postings.iter().try_for_each(|it| allows(self.get(it.account), it))
+    }
+
+    /// The same for a return. It can only undo a credit, so no freeze or block stops its debit.
+    pub(super) fn check_return(&self, postings: &[Posting]) -> Result<(), Refusal> {
+        postings.iter().try_for_each(|it| {
+            let mut account = self.get(it.account);
+            let is_stopped =
+                matches!(account.status, AccountStatus::Frozen | AccountStatus::Blocked);
+            if is_stopped && it.side == Side::Debit {
+                account.status = AccountStatus::Open;
+            }
+            allows(account, it)
         })
     }
 
@@ -102,6 +110,21 @@ impl Workspace<'_> {
         }
         account
     }
+}
+
+#[inline]
+fn allows(account: Account, &Posting { leg, side, amount, .. }: &Posting) -> Result<(), Refusal> {
+    let reason = match account.status {
+        AccountStatus::Unknown => Reason::UnknownAccount,
+        AccountStatus::Frozen => Reason::AccountFrozen,
+        AccountStatus::Closed => Reason::AccountClosed,
+        AccountStatus::Open | AccountStatus::Blocked if side == Side::Credit => return Ok(()),
+        AccountStatus::Blocked => Reason::AccountBlocked,
+        AccountStatus::Open if account.balance < amount => Reason::InsufficientFunds,
+        AccountStatus::Open if account.balance - account.held < amount => Reason::FundsHeld,
+        AccountStatus::Open => return Ok(()),
+    };
+    Err(Refusal { reason, leg })
 }
 
 fn debits(postings: &[Posting]) -> impl Iterator<Item = &Posting> {

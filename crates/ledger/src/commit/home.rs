@@ -90,8 +90,12 @@ impl Execution<'_> {
             Some(of) => {
                 self.check_answer(&postings, of, Parties::of(transfer).payee, &Memo::of(transfer))?
             }
+            None if transfer.purpose.as_return().is_some() && self.books.has_format_3 => {
+                self.accounts.check_return(&postings)?
+            }
             None => self.accounts.check(&postings)?,
         }
+        self.check_caps(transfer, &postings)?;
         self.check_room_to_reserve(key, transfer.purpose)?;
         if transfer.purpose.changes_supply() {
             // Its one leg is here, so nothing below can refuse it.
@@ -120,6 +124,7 @@ impl Execution<'_> {
         }
 
         self.closes.note_vote(&postings);
+        self.count_hold(&postings, transfer.purpose);
         self.books.waiting.add(signed);
         let (ticket, signed) = (self.books.next_ticket(), Arc::new(signed.kept()));
         let enlist = |(shard, postings)| Participant { shard, postings, vote: Vote::Unasked };
@@ -206,6 +211,7 @@ impl Execution<'_> {
         let undecided = self.books.undecided.remove(&ticket).expect("a ticket is decided once");
         let (key, request, transfer) = (undecided.key, undecided.request, undecided.transfer());
         self.books.waiting.remove(&undecided.signed);
+        self.discount_hold(&undecided.postings, transfer.purpose);
         let verdict = verdict.and(self.check_room_to_reserve(key, transfer.purpose));
         let shards = if verdict.is_ok() { undecided.shards() } else { 1 };
         let (parties, memo) = (Parties::of(transfer), Memo::of(transfer));

@@ -32,6 +32,7 @@
 //! | `reservations.rs` | Holds that last until the payee has had its say |
 //! | `returns.rs` | Counting what has been paid back of a credit |
 //! | `once.rs` | Keys that let one payment be sent under many ids |
+//! | `caps.rs` | Bounding what a cooperative pays to the others |
 //! | `supply.rs` | Issuing and redeeming, which alone change how much money there is |
 //!
 //! `room.rs` is back-pressure, and `prefetch.rs` and `cosigning.rs` are speed. None bears on the invariants. A transfer runs wholly before a
@@ -56,6 +57,7 @@
 //! - **One end.** A reservation is accepted, is rejected or expires, once.
 
 mod account_changes;
+mod caps;
 mod consent;
 pub(crate) mod cosigning;
 mod holds;
@@ -73,7 +75,7 @@ mod supply;
 use tallyport_protocol::{
     Action, CooperativeId, Decision, Delivery, Digest, Frame, Header, Inputs, Memo, Message,
     Network, OnceState, Outcome, Parties, Posting, Reason, Refusal, Request, RequestId, RequestKey,
-    ShardId, Side, SignedRequest,
+    ShardId, Side, SignedRequest, Step,
 };
 
 pub(crate) use self::{
@@ -136,6 +138,14 @@ impl<'a> Execution<'a> {
     pub fn run(&mut self, parent: &Header, leader: u8, inputs: &'a Inputs, mut digests: &[Digest]) {
         let (rules, parent_ms) = (self.network.rules(), parent.time_ms);
         self.follow_moves(parent);
+        let is_switch = self.books.has_format_3 && !parent.has_format_3();
+        if is_switch {
+            self.begin_positions();
+        }
+        self.books.follow_caps(self.network, self.shard);
+        if let Some(Step::Order(order)) = inputs.amendment.as_deref() {
+            self.obey_order(order);
+        }
         let step_ms = self.books.timers.step(parent_ms, self.now_ms, rules);
         if self.network.resumed_from(parent).is_some() {
             self.books.timers.resume();
@@ -153,7 +163,7 @@ impl<'a> Execution<'a> {
             self.books.begin_era(parent_ms, rules);
             self.abort_era_bound();
         }
-        if self.books.has_format_3 && !parent.has_format_3() {
+        if is_switch {
             self.abort_era_bound();
         }
 
@@ -343,6 +353,7 @@ impl<'a> Execution<'a> {
         if !memo.purpose.moves_money() {
             return;
         }
+        self.count_paid(postings, memo.purpose);
         for posting in postings {
             let (other, after) = (parties.other(posting.side), self.accounts.apply(posting));
             self.daybook.enter(&self.books, position, posting, other, after);

@@ -6,8 +6,8 @@
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_format_1 as format_1;
 use tallyport_protocol::{
-    Backdated, Decision, Digest, Few, Memo, Message, Outcome, Parties, Posting, Reason, Refusal,
-    RequestKey, ShardId, Side, SignedRequest, Ticket,
+    Backdated, Decision, Digest, Few, Memo, Message, Outcome, Parties, Posting, Purpose, Reason,
+    Refusal, RequestKey, ShardId, Side, SignedRequest, Ticket,
 };
 
 use super::{
@@ -58,10 +58,11 @@ impl Execution<'_> {
             Some(Refusal { reason: Reason::NotSigned, leg })
         } else {
             self.remember(&claim, Seen::Drawn);
-            self.check(&claim.promise.postings).err()
+            self.check_claim(&claim).err()
         };
         if refusal.is_none() {
             self.accounts.hold(&claim.promise.postings);
+            self.count_hold(&claim.promise.postings, Purpose::Payment);
             self.books.promises.insert((home, ticket), claim.promise);
         }
         self.send(home, Message::Vote { ticket, refusal });
@@ -95,6 +96,7 @@ impl Execution<'_> {
     pub(super) fn obey_commit(&mut self, home: ShardId, ticket: Ticket) {
         if let Some(promise) = self.books.promises.remove(&(home, ticket)) {
             self.note_if_backdated(&promise);
+            self.discount_hold(&promise.postings, promise.memo.purpose);
             self.post(promise.key, &promise.postings, promise.parties, &promise.memo);
             let Promise { key, request, shards, .. } = promise;
             self.decisions.push(Decision { key, request, outcome: Outcome::Committed, shards });
@@ -120,6 +122,7 @@ impl Execution<'_> {
     pub(super) fn obey_abort(&mut self, home: ShardId, ticket: Ticket) {
         if let Some(promise) = self.books.promises.remove(&(home, ticket)) {
             self.release(&promise.postings, promise.memo.purpose);
+            self.discount_hold(&promise.postings, promise.memo.purpose);
         }
     }
 }

@@ -72,10 +72,11 @@ impl Execution<'_> {
             return;
         }
         self.remember(&claim, Seen::Previewed);
-        let Claim { home, promise, .. } = claim;
-        if self.check(&promise.postings).is_ok() {
+        if self.check_claim(&claim).is_ok() {
+            let Claim { home, promise, .. } = claim;
             self.use_lease(home);
             self.accounts.hold(&promise.postings);
+            self.count_hold(&promise.postings, promise.memo.purpose);
             self.books.streams[home.index()].reserve(promise.weight());
             self.send(home, Message::Pledge(promise.request));
             self.books.pledges.insert((home, promise.request), promise);
@@ -93,6 +94,7 @@ impl Execution<'_> {
     pub(super) fn obey_release(&mut self, home: ShardId, request: Digest) {
         if let Some(promise) = self.end_pledge(home, request) {
             self.accounts.release(&promise.postings);
+            self.discount_hold(&promise.postings, promise.memo.purpose);
         }
     }
 

@@ -17,8 +17,8 @@
 //! That shard's yes *promises* it, and the debit takes its hold from the record. A promised record neither expires nor
 //! gets another yes. A commit removes it, and an abort opens it again. That keeps the invariant *One end*.
 //!
-//! A reservation is itself a yes, so no later freeze or suspension of the payer stops its acceptance. One of the payee does.
-//! Neither stops a rejection or an expiry.
+//! A reservation is itself a yes, so no later freeze, block, cap or suspension of the payer stops its acceptance. A freeze or a
+//! suspension of the payee does. Nothing stops a rejection or an expiry.
 
 use std::{io, sync::Arc};
 
@@ -88,6 +88,13 @@ impl Reservations {
     pub fn holds(&self) -> impl Iterator<Item = (u64, Amount)> {
         let holding = self.by_id.iter().filter(|(_, it)| it.state != State::PutOff);
         holding.map(|(_, it)| (it.member, it.amount))
+    }
+
+    /// What they hold for other cooperatives than this one.
+    pub fn held_beyond(&self, own: CooperativeId) -> Amount {
+        let all = self.by_id.iter().map(|(_, it)| it);
+        let holding = all.filter(|it| it.state != State::PutOff && it.payee.cooperative != own);
+        holding.map(|it| it.amount).fold(Amount::ZERO, Amount::saturating_add)
     }
 
     /// When the steady clock will next find one whose time is up.
@@ -246,8 +253,11 @@ impl Execution<'_> {
             let (texts, state) = (texts_of(memo), State::Open);
             let reservation = Reservation { member, payee, texts, amount, deadline_ms, state };
             self.reservations(key.submitter).insert(key.id, reservation);
+            self.count_reserved(key.submitter, payee.cooperative, amount.0.cast_signed());
         } else if let Some(of) = purpose.answered_reservation() {
-            let rest = self.reservations(of.submitter).remove(of.id).amount;
+            let Reservation { amount: rest, payee, .. } =
+                self.reservations(of.submitter).remove(of.id);
+            self.count_reserved(of.submitter, payee.cooperative, -(amount + rest).0.cast_signed());
             self.accounts.edit(account).held -= rest;
             if let Purpose::Reject { .. } = purpose {
                 self.accounts.edit(account).held -= amount;
@@ -278,6 +288,7 @@ impl Execution<'_> {
         let payer = AccountId { cooperative: of.submitter, member };
         if state == State::Open {
             self.accounts.edit(payer).held -= amount;
+            self.count_reserved(of.submitter, payee.cooperative, -amount.0.cast_signed());
         }
         let abroad = self.network.shard_of(payee.cooperative).filter(|&it| it != self.shard);
         if abroad.is_some_and(|shard| !self.has_room_for_credit(of.submitter, shard))

@@ -270,6 +270,7 @@ impl Books {
         let handover = Handover {
             tables: tables_digest(own, summary),
             issued: own.issued,
+            position: own.added.position,
             entries: own.entries,
             notices: own.notices,
             backdated: own.backdated,

@@ -254,7 +254,7 @@ impl Books {
                 None => true,
             },
             Step::Fence(signed) => !self.has_answered(signed.motion.round),
-            Step::Rekey(_) => true,
+            Step::Rekey(_) | Step::Order(_) => true,
         }
     }
 

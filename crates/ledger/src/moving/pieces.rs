@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    Account, Amount, Backdated, Cover, Departure, Digest, Domain, IndexPage, OnceKey, OnceRecord,
-    OnceTable, Rekey, RequestId,
+    Account, Amount, Backdated, Cover, Departure, Digest, Domain, IndexPage, NetPosition, OnceKey,
+    OnceRecord, OnceTable, Rekey, RequestId,
 };
 
 use super::times::Times;
@@ -62,6 +62,7 @@ pub(super) struct Handover {
     /// See [`tables_digest`].
     pub tables: Digest,
     pub issued: i64,
+    pub position: NetPosition,
     pub entries: Numbering,
     pub notices: Numbering,
     pub backdated: Option<Backdated>,

@@ -130,6 +130,8 @@ impl Books {
         own.added.switched_ms = handover.switched_ms;
         own.added.departures = handover.departures.clone();
         own.added.role = Role::Home;
+        own.added.position = handover.position;
+        self.follow_caps(block.network, block.parent.shard);
         for (queue, remainder) in Queue::BOTH.into_iter().zip(&handover.ids) {
             self.ids[queue.at(slot)].take_remainder(remainder, block.date_ms);
         }

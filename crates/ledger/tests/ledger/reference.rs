@@ -41,6 +41,7 @@ impl Reference {
                 None => Reason::UnknownAccount,
                 Some(a) if a.status == AccountStatus::Frozen => Reason::AccountFrozen,
                 Some(a) if a.status == AccountStatus::Closed => Reason::AccountClosed,
+                Some(a) if is_debit && a.status == AccountStatus::Blocked => Reason::AccountBlocked,
                 Some(a) if is_debit && a.balance < leg.amount => Reason::InsufficientFunds,
                 Some(_) => return None,
             };
@@ -70,6 +71,7 @@ impl Reference {
                 return Some(Reason::AccountClosed);
             }
             (_, AccountChange::Open) => return Some(Reason::AccountExists),
+            (_, AccountChange::Block) => AccountStatus::Blocked,
             (_, AccountChange::Freeze) => AccountStatus::Frozen,
             (_, AccountChange::Unfreeze) => AccountStatus::Open,
             (Some(a), _) if a.balance != Amount::ZERO => return Some(Reason::AccountInUse),
@@ -103,8 +105,8 @@ fn transfers() -> impl Strategy<Value = Action> {
 }
 
 fn actions() -> impl Strategy<Value = Action> {
-    use AccountChange::{Close, Freeze, Open, Unfreeze};
-    let change = select(vec![Open, Open, Freeze, Unfreeze, Unfreeze, Close]);
+    use AccountChange::{Block, Close, Freeze, Open, Unfreeze};
+    let change = select(vec![Open, Open, Block, Freeze, Unfreeze, Unfreeze, Close]);
     let changes = (select(accounts()), change);
     prop_oneof![3 => transfers(), 1 => changes.prop_map(|(id, c)| Action::Account(id, c))]
 }

@@ -3,7 +3,7 @@
 //! A client handshakes with a session key that it has just made. Each of its cooperatives, and the
 //! auditor, signs a *grant* for that key, once for all replicas. A grant is useless without the
 //! session's secret, so a replica that has seen one cannot pose as the client. An operator
-//! signs one with a replica's key, to ask that shard's replicas how they are doing.
+//! signs one with a replica's key, to ask that shard's replicas how they are doing, and the settlement agent signs one to read positions.
 //!
 //! The first grant travels alone and is checked alone. Until it holds, the sender is a stranger,
 //! who can make a replica neither buffer hundreds of signatures nor check them. The others are charged
@@ -43,6 +43,7 @@ pub enum Grantor {
     Auditor,
     Cooperative(CooperativeId),
     Operator(ReplicaId),
+    Agent,
 }
 
 /// All those who have vouched for one session, each with the key that it did so with.
@@ -54,6 +55,7 @@ impl Grantor {
         match self {
             Self::Auditor => Some(&network.manifest().auditor),
             Self::Cooperative(id) => network.signing_key(id).map(|(_, key)| key),
+            Self::Agent => network.bylaws().agent.as_ref(),
             Self::Operator(id) => network.replica(id).map(|replica| &replica.key),
         }
     }
@@ -107,7 +109,7 @@ impl Grants {
         let first = self.first.as_ref().ok_or_else(|| refused("the client has no key"))?;
         let rekey = match first.grantor {
             Grantor::Cooperative(id) => network.rekey_of(id),
-            Grantor::Auditor | Grantor::Operator(_) => None,
+            Grantor::Auditor | Grantor::Operator(_) | Grantor::Agent => None,
         };
         writer.note(&encode(&(first, rekey))).await?;
         writer.lone_frame(self.others.clone()).await
@@ -173,6 +175,7 @@ pub fn rights(grantors: &Grantors) -> Rights {
     for &grantor in grantors.keys() {
         match grantor {
             Grantor::Auditor => rights.auditor = true,
+            Grantor::Agent => rights.agent = true,
             Grantor::Cooperative(id) => _ = rights.cooperatives.insert(id),
             Grantor::Operator(_) => {}
         }

@@ -169,6 +169,11 @@ pub fn operator(network: Arc<Network>, replica: ReplicaId, key: &SecretKey) -> (
     session(network, [(Grantor::Operator(replica), key)].into_iter())
 }
 
+/// Opens the links of the settlement agent.
+pub fn agent(network: Arc<Network>, key: &SecretKey) -> (TcpLinks, Events) {
+    session(network, [(Grantor::Agent, key)].into_iter())
+}
+
 fn session<'a>(
     network: Arc<Network>,
     grantors: impl Iterator<Item = (Grantor, &'a SecretKey)>,

@@ -78,7 +78,7 @@ fn add_tags(cases: &mut Cases, mint: &Mint) {
     let decision = encode(&receipt.proofs[0].decision.decision);
     for (name, old, place, tag) in [
         ("action", &action, 0, 2),
-        ("change", &action, 9, 4),
+        ("change", &action, 9, 5),
         ("outcome", &decision, 52, 2),
         ("reason", &decision, 53, 200),
     ] {

@@ -5,6 +5,7 @@
 //! its verdict; none is computed by the verifier under test.
 
 mod amendments;
+mod caps;
 mod credits;
 mod epochs;
 mod forged;

@@ -60,7 +60,7 @@ impl Account {
         match rights.cooperatives.first() {
             Some(&first) if ToReplica::is_read(frame) => (Self::Reader(first), part),
             Some(&first) => (Self::Cooperative(first), part),
-            None if rights.auditor => (Self::Auditor, 1),
+            None if rights.auditor || rights.agent => (Self::Auditor, 1),
             None => (Self::Operator, 1),
         }
     }

@@ -54,7 +54,7 @@ pub(crate) enum Account {
     Reader(CooperativeId),
     /// The same, for what is read for it from the disk and the archive. It has no queue here.
     History(CooperativeId),
-    /// Whoever holds the auditor's key and no cooperative's.
+    /// Whoever holds the auditor's key or the settlement agent's, and no cooperative's.
     Auditor,
     /// Whoever holds neither.
     Operator,

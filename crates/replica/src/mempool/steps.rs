@@ -1,16 +1,16 @@
-//! The council's motions, and cooperatives' rekeys, that wait for a block.
+//! The council's motions, cooperatives' rekeys and the settlement agent's orders that wait for a block.
 //!
 //! An amendment that any shard has executed comes first, and needs no submission here. Otherwise a
-//! leader takes what has been submitted: a fence, or an amendment that no fence bars. A rekey goes in a block that has neither.
+//! leader takes what has been submitted: a fence, or an amendment that no fence bars. An order, or else a rekey, goes in a block that has neither.
 //!
 //! Only its source proposes a submitted move, and does so in every block of a try. The ledger says which of them executes it.
 
-use std::sync::Arc;
+use std::{mem::discriminant, sync::Arc};
 
 use rand::CryptoRng;
 use tallyport_ledger::Branch;
 use tallyport_protocol::{
-    Amendment, Fence, LiveNetwork, Motion, Rekey, Rekeys, ShardId, Signed, Step,
+    Amendment, Fence, LiveNetwork, Motion, Order, Rekey, Rekeys, ShardId, Signed, Step,
 };
 
 use super::seating::Seating;
@@ -27,6 +27,8 @@ pub(crate) struct Steps {
     seen: (Rekeys, u32),
     /// Each cooperative's latest, until a final block has it.
     rekeys: Vec<Rekey>,
+    /// True orders that were the next of their kind when they came. A resident has at most one of each kind.
+    orders: Vec<Order>,
 }
 
 fn rank(amendment: &Signed<Amendment>) -> (u32, u32) {
@@ -43,6 +45,7 @@ impl Steps {
             fence: None,
             seen: Default::default(),
             rekeys: Vec::new(),
+            orders: Vec::new(),
         }
     }
 
@@ -69,9 +72,15 @@ impl Steps {
     }
 
     /// Keeps a submitted step if it is new and true, and returns whether it did.
-    pub fn take(&mut self, step: &Step, rng: &mut impl CryptoRng) -> bool {
+    pub fn take(&mut self, step: &Step, settled: Branch<'_>, rng: &mut impl CryptoRng) -> bool {
         let is_held = match step {
             Step::Rekey(_) => return false,
+            Step::Order(order) => {
+                self.orders.retain(|it| settled.wants_order(it));
+                let place = |it: &Order| (it.cooperative, discriminant(&it.instruction));
+                !settled.wants_order(order)
+                    || self.orders.iter().any(|it| place(it) == place(order))
+            }
             Step::Fence(signed) => {
                 self.fence.as_ref().is_some_and(|it| it.motion.covers(&signed.motion))
             }
@@ -88,6 +97,7 @@ impl Steps {
                 self.source = self.known.source_of(&signed.motion);
                 self.amendment = Some(signed.clone());
             }
+            Step::Order(order) => self.orders.push(Order::clone(order)),
             Step::Rekey(_) => {}
         }
         true
@@ -96,7 +106,10 @@ impl Steps {
     /// The step for a child of `parent` that has this date.
     pub fn next(&self, parent: Branch<'_>, date_ms: u64) -> Option<Step> {
         let rekey = || self.rekeys.iter().find(|it| it.check_turn(parent.next_network()).is_ok());
-        self.next_motion(parent, date_ms).or_else(|| Some(Step::Rekey(rekey()?.clone().into())))
+        let order = || self.orders.iter().find(|it| parent.wants_order(it));
+        self.next_motion(parent, date_ms)
+            .or_else(|| Some(Step::Order(order()?.clone().into())))
+            .or_else(|| Some(Step::Rekey(rekey()?.clone().into())))
     }
 
     fn next_motion(&self, parent: Branch<'_>, date_ms: u64) -> Option<Step> {

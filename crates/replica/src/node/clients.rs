@@ -64,6 +64,10 @@ impl Node {
                 let subject = Subject::OnceKeys(range);
                 self.with_service(|it, cx| it.read(cx, client, serial, subject, min_height));
             }
+            ToReplica::Position { serial, cooperative, min_height } if is_voting => {
+                let subject = Subject::Position(cooperative);
+                self.with_service(|it, cx| it.read(cx, client, serial, subject, min_height));
+            }
             ToReplica::Status(serial) => {
                 self.post.to_client(client, &ToClient::Status(serial, self.status(rights)));
             }
@@ -108,6 +112,7 @@ impl Node {
             ToReplica::Read { serial, .. }
             | ToReplica::List { serial, .. }
             | ToReplica::OnceKeys { serial, .. }
+            | ToReplica::Position { serial, .. }
             | ToReplica::Jumps(serial, _)
             | ToReplica::Snapshot(serial, _)
             | ToReplica::Entries(serial, _)

@@ -134,7 +134,7 @@ impl Node {
 
     /// A change of seat also goes to the other shards, since a stream stands still while only one of its ends has executed that.
     pub(super) fn on_step(&mut self, step: Box<Step>, is_from_peer: bool) {
-        if !self.mempool.steps.take(&step, &mut self.rng) {
+        if !self.mempool.steps.take(&step, self.chain.ledger().settled(), &mut self.rng) {
             return;
         }
         let changes_seat = matches!(&*step, Step::Amendment { signed, .. }

@@ -25,7 +25,7 @@ use tallyport_archive::history::{Entries, History, Lookup, Reach};
 use tallyport_ledger::Decisions;
 use tallyport_net::{ClientId, Rights, Setbacks};
 use tallyport_protocol::{
-    AccountId, Certified, Finality, Network, OnceRange, RequestKey, decode,
+    AccountId, Certified, CooperativeId, Finality, Network, OnceRange, RequestKey, decode,
     wire::{MAX_ITEMS, Serial, ToClient},
 };
 use tallyport_store::Log;
@@ -108,6 +108,7 @@ pub(crate) enum Subject {
     Account(AccountId),
     AccountsFrom(AccountId),
     OnceKeys(OnceRange),
+    Position(CooperativeId),
 }
 
 struct Read {
@@ -194,12 +195,14 @@ impl Service {
         subject: Subject,
         min_height: u64,
     ) {
-        let cooperative = match subject {
-            Subject::Account(account) | Subject::AccountsFrom(account) => account.cooperative,
-            Subject::OnceKeys(range) => range.cooperative,
-        };
         let Some(session) = self.sessions.get_mut(&client) else { return };
-        let may_read = session.rights.may_read(cooperative);
+        let may_read = match subject {
+            Subject::Account(it) | Subject::AccountsFrom(it) => {
+                session.rights.may_read(it.cooperative)
+            }
+            Subject::OnceKeys(range) => session.rights.may_read(range.cooperative),
+            Subject::Position(id) => session.rights.may_read_position(id),
+        };
         if !may_read || session.reads.len() == WAITING_READS {
             let reason = if may_read { "too_many_questions" } else { "not_permitted" };
             cx.decline(client, serial, reason);
@@ -378,6 +381,9 @@ impl Read {
                     Subject::OnceKeys(range) => ledger
                         .prove_once_keys(range, certificate)
                         .map(|it| ToClient::OnceKeys(serial, it.into())),
+                    Subject::Position(id) => ledger
+                        .prove_entry_count(id, certificate)
+                        .map(|it| ToClient::Position(serial, it.into())),
                 };
                 Some(answer.unwrap_or_else(|| refuse("malformed")))
             }

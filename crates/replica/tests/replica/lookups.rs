@@ -154,7 +154,7 @@ async fn wait_behind_a_flood(question: impl Fn(RequestKey) -> ToReplica) -> Dura
     let (mut stage, rng) = (Stage::open(0, SEND_TAKES).await, &mut StdRng::seed_from_u64(0));
     let keys = catch_up(&mut stage, SEGMENT_BLOCKS + REMEMBERED_BLOCKS, rng).await;
     let (client, rights) =
-        (ClientId(1), Rights { cooperatives: [SUBMITTER].into(), auditor: false });
+        (ClientId(1), Rights { cooperatives: [SUBMITTER].into(), ..Rights::default() });
     stage.events.try_send(Event::Joined(client, rights)).unwrap();
     let mut answers = 0;
     for _ in 0..500 {

@@ -18,7 +18,7 @@ const OWN: CooperativeId = CooperativeId(0);
 async fn stage_with_client(limits: Limits) -> Stage {
     let mut shard = Shard::join(Stage::limited(limits).await).await;
     shard.play_view(Duration::ZERO).await.expect("nobody is late");
-    let rights = Rights { cooperatives: [OWN].into(), auditor: false };
+    let rights = Rights { cooperatives: [OWN].into(), ..Rights::default() };
     shard.stage.events.try_send(Event::Joined(CLIENT, rights)).unwrap();
     shard.stage
 }

@@ -344,7 +344,7 @@ async fn a_flood_of_false_headers_is_charged_to_its_sender() {
     let false_one = Certified { header: beyond(&own.header, 10_000), ..own };
     let frame = encode(&ToReplica::Witness(false_one.into()));
     let (victim, flooder) = (End { wires: shard.wires.clone(), index: 0 }, ClientId(1));
-    let rights = Rights { cooperatives: [CooperativeId(1)].into(), auditor: false };
+    let rights = Rights { cooperatives: [CooperativeId(1)].into(), ..Rights::default() };
     victim.wires.deliver(0, Event::Joined(flooder, rights));
     let flood = tokio::spawn(async move {
         // Its clock leaps by the time that it works.

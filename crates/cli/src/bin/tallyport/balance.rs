@@ -80,6 +80,7 @@ fn describe(Account { balance, held, status, .. }: Account, exponent: Exponent) 
     }
     match status {
         AccountStatus::Frozen => format!("is frozen. It {money}"),
+        AccountStatus::Blocked => format!("is blocked for debits. It {money}"),
         AccountStatus::Closed => "is closed".to_owned(),
         AccountStatus::Open | AccountStatus::Unknown => money,
     }

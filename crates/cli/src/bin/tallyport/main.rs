@@ -8,6 +8,7 @@ mod answer;
 mod archive;
 mod audit;
 mod balance;
+mod caps;
 mod clearing;
 mod completions;
 mod console;
@@ -109,11 +110,14 @@ enum Command {
     Accounts(accounts::Args),
     /// Show what cooperatives have paid each other in a period
     Positions(positions::Args),
+    /// Show caps and headroom, or as the settlement agent lower a cap or record a settlement
+    #[command(subcommand)]
+    Caps(caps::Command),
     /// List a cooperative's or an account's debits and credits, proved to have no gap
     Statement(statement::Args),
     /// Write the proof of one credit, which shows no balance and no other payee
     ProveCredit(credit::Args),
-    /// Open, freeze, unfreeze or close an account
+    /// Open, block, freeze, unfreeze or close an account
     Account(request::AccountArgs),
     /// Ask for the outcome of an earlier request, without sending it
     Lookup(request::AgainArgs),
@@ -197,6 +201,7 @@ fn run(command: Command, matches: &ArgMatches, format: Format) -> Result<Answer>
         Command::Balance(args) => block_on(balance::run(args)),
         Command::Accounts(args) => block_on(accounts::run(args)),
         Command::Positions(args) => block_on(positions::run(args)),
+        Command::Caps(command) => block_on(caps::run(command)),
         Command::Statement(args) => block_on(statement::run(args)),
         Command::ProveCredit(args) => block_on(credit::run(args)),
         Command::Account(args) => await_outcome(request::account(args)).map(Answer::of_sending),

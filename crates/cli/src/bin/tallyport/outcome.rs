@@ -126,6 +126,7 @@ impl Decided<'_> {
         let (verb, done) = match change {
             AccountChange::Open => ("open", "opened"),
             AccountChange::Freeze => ("freeze", "frozen"),
+            AccountChange::Block => ("block", "blocked for debits"),
             AccountChange::Unfreeze => ("unfreeze", "unfrozen"),
             AccountChange::Close => ("close", "closed"),
         };
@@ -196,6 +197,13 @@ fn explain(network: &Network, request: &Request, reason: Reason, leg: u16) -> St
         ),
         Reason::UnknownAccount => format!("{it} does not exist."),
         Reason::AccountFrozen => format!("{it} is frozen until its cooperative unfreezes it."),
+        Reason::AccountBlocked => format!("{it} cannot pay until its cooperative unfreezes it."),
+        Reason::OverMaxPayment => {
+            format!("{it} would get more than the payer's cooperative may pay at once.")
+        }
+        Reason::OverNetDebitCap => format!(
+            "it would take the cooperative of {it} beyond its net debit cap. Credits or a settlement make room for a new transfer."
+        ),
         Reason::AccountClosed => format!("{it} is closed for good."),
         Reason::AccountExists => format!("{it} exists, or once did. No number is used twice."),
         Reason::AccountInUse => format!("{it} still has money, or a transfer under way."),

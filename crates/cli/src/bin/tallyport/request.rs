@@ -73,9 +73,11 @@ pub struct AccountArgs {
 enum Change {
     /// Create it, empty
     Open,
+    /// Refuse its debits for now, and let credits in
+    Block,
     /// Refuse its debits for now, and its credits as soon as the other shards have heard
     Freeze,
-    /// End a freeze
+    /// End a freeze or a block
     Unfreeze,
     /// End it for good; it must be empty
     Close,
@@ -217,6 +219,7 @@ pub async fn account(AccountArgs { change, account, key, ending }: AccountArgs) 
     let change = match change {
         Change::Open => AccountChange::Open,
         Change::Freeze => AccountChange::Freeze,
+        Change::Block => AccountChange::Block,
         Change::Unfreeze => AccountChange::Unfreeze,
         Change::Close => AccountChange::Close,
     };

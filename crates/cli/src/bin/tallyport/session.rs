@@ -13,7 +13,7 @@ use futures::{
 };
 use tallyport::folder::NetworkFolder;
 use tallyport_client::{Client, Config, Credentials, Error, WrongClock, format_mark};
-use tallyport_protocol::{AccountId, CooperativeId, LiveNetwork, ShardId};
+use tallyport_protocol::{AccountId, CooperativeId, LiveNetwork, SecretKey, ShardId};
 use tokio::time::{sleep, timeout};
 
 use crate::{
@@ -148,8 +148,16 @@ impl Session {
 
     /// A client with these keys. It gives no answer before all that it has seen is on file.
     pub fn connect(&self, credentials: Credentials) -> Result<Client> {
-        let config = Config { deadline: self.timeout, ..self.sightings.0.config()? };
-        Ok(Client::connect(self.folder.live_network().clone(), credentials, config)?)
+        Ok(Client::connect(self.network().clone(), credentials, self.config()?)?)
+    }
+
+    /// The same, with the settlement agent's key.
+    pub fn connect_as_agent(&self, key: &SecretKey) -> Result<Client> {
+        Ok(Client::connect_as_agent(self.network().clone(), key, self.config()?))
+    }
+
+    fn config(&self) -> Result<Config> {
+        Ok(Config { deadline: self.timeout, ..self.sightings.0.config()? })
     }
 
     /// Fails if this machine's clock is wrong, since ids made by it could never run.

@@ -28,7 +28,7 @@ fn the_examples_print_what_their_page_shows() {
 }
 
 /// Runs a page's commands on a new network. Each has the variables that those before it have exported.
-fn follow(page: &'static str) {
+pub fn follow(page: &'static str) {
     let scratch = Scratch::new();
     let _dev = scratch.dev("--shards 2 --cooperatives 4");
     fs::write(scratch.path("variables"), "").unwrap();

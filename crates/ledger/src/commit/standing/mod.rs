@@ -44,7 +44,7 @@ const HELD: Domain = Domain::new("tallyport held votes");
 /// The standing votes between this shard and all others.
 #[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Standing {
-    /// The accounts that this shard would vote for now. All are open.
+    /// The accounts that this shard would vote for now. All take credits.
     offer: Covers,
     /// By home.
     given: SharedList<Given>,

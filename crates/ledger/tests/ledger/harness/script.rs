@@ -3,7 +3,7 @@
 //! | Line | Meaning |
 //! |---|---|
 //! | `sign a 0:0=30 -> 1:0=10 2:0=20` | Signs a transfer, and names it `a`. |
-//! | `sign b freeze 1:0` | The same for `open`, `freeze`, `unfreeze` and `close`. |
+//! | `sign b freeze 1:0` | The same for `open`, `block`, `freeze`, `unfreeze` and `close`. |
 //! | `sign r reserve 60 0:0=30 -> 1:0=30` | The same for a reservation of 60 s. |
 //! | `sign c accept r 0:0=20 -> 1:0=20` | The same for its acceptance, or with `reject` its rejection. |
 //! | `bind a 2` | Signs `a` again, with an id that is bound to the era after two steps back. |
@@ -24,7 +24,7 @@
 //! | `block 0 1` | An empty block on each. |
 //! | `restart 0 1` | Restores each from its snapshot. |
 //! | `expect a committed` | Or `undecided`, a reason and a leg as in `funds_held at leg 0`, `void: full`, or `void: held by b`. |
-//! | `expect 0:0 has 70` | The balance, then any `held 30`, `frozen`, `closed` or `unknown`. |
+//! | `expect 0:0 has 70` | The balance, then any `held 30`, `blocked`, `frozen`, `closed` or `unknown`. |
 
 use tallyport_protocol::{
     Account, AccountChange, AccountStatus, Action, Amount, Era, Leg, Once, OnceName, OnceTable,
@@ -187,6 +187,7 @@ pub fn action(text: &str) -> Action {
     let change = match change {
         "open" => AccountChange::Open,
         "freeze" => AccountChange::Freeze,
+        "block" => AccountChange::Block,
         "unfreeze" => AccountChange::Unfreeze,
         "close" => AccountChange::Close,
         _ => panic!("no such change"),
@@ -230,6 +231,7 @@ fn account_text(Account { balance, held, status, .. }: Account) -> String {
         AccountStatus::Open => "",
         AccountStatus::Unknown => " unknown",
         AccountStatus::Frozen => " frozen",
+        AccountStatus::Blocked => " blocked",
         AccountStatus::Closed => " closed",
     };
     format!("{}{held}{status}", balance.0)

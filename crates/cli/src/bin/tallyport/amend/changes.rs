@@ -11,7 +11,7 @@ use tallyport_protocol::{
 };
 
 use super::{formats::Readiness, growth, key_room::KeyRoom, moves, resumes, seats::await_nominee};
-use crate::session::Session;
+use crate::{caps::CapFlags, session::Session};
 
 /// A change as it is typed. A key that is left out is made in the folder, unless the change is only proposed.
 #[derive(clap::Subcommand)]
@@ -47,9 +47,10 @@ pub enum Wish {
         #[command(flatten)]
         keys: Keys,
     },
-    /// Change a cooperative's limits
+    /// Change a cooperative's limits and caps
+    #[command(group = clap::ArgGroup::new("figures").required(true).multiple(true).args(FIGURES))]
     Limits {
-        #[arg(value_name = "COOP", help = "The cooperative", requires = "LimitFlags")]
+        #[arg(value_name = "COOP", help = "The cooperative")]
         cooperative: u32,
         #[command(flatten)]
         limits: LimitFlags,
@@ -178,6 +179,10 @@ pub struct Keys {
     recovery_key: Option<PublicKey>,
 }
 
+/// The flags of [`LimitFlags`].
+const FIGURES: [&str; 7] =
+    ["accounts", "records", "issued", "keys", "payroll_keys", "max_payment", "net_debit_cap"];
+
 #[derive(clap::Args)]
 pub struct LimitFlags {
     /// The most accounts that it may have
@@ -195,15 +200,21 @@ pub struct LimitFlags {
     /// The most once-keys of payrolls' lines [default: an equal share of 5 million for its shard]
     #[arg(long, value_name = "N")]
     payroll_keys: Option<u64>,
+    #[command(flatten)]
+    caps: CapFlags,
 }
 
 impl LimitFlags {
-    /// The changes that state its limits of once-keys.
-    fn of_keys(&self, cooperative: CooperativeId) -> impl Iterator<Item = Change> {
+    /// The changes that state its limits of once-keys and its caps.
+    fn of_format_3(&self, cooperative: CooperativeId, exponent: Exponent) -> Result<Vec<Change>> {
         let stated = OnceTable::ALL.into_iter().zip([self.keys, self.payroll_keys]);
-        stated.filter_map(move |(table, keys)| {
+        let of_keys = stated.filter_map(move |(table, keys)| {
             Some(Change::KeyLimit { cooperative, table, keys: keys? })
-        })
+        });
+        let caps = self.caps.stated(exponent)?.into_iter();
+        Ok(of_keys
+            .chain(caps.map(|(cap, amount)| Change::Cap { cooperative, cap, amount }))
+            .collect())
     }
 
     fn or(&self, usual: Limits, exponent: Exponent) -> Result<Limits> {
@@ -248,6 +259,7 @@ impl Wish {
                 change,
                 Change::Limits { .. }
                     | Change::KeyLimit { .. }
+                    | Change::Cap { .. }
                     | Change::Rules(_)
                     | Change::Timing(_)
             ) {
@@ -288,13 +300,13 @@ impl Wish {
                     .shards()
                     .min_by_key(|&it| (network.is_halted(it), network.residents(it).len()));
                 let shard = shard.map(ShardId).or(emptiest).expect("a network has a shard");
-                let of_keys =
-                    limits.of_keys(CooperativeId(network.manifest().cooperatives.len() as u32));
+                let newcomer = CooperativeId(network.manifest().cooperatives.len() as u32);
+                let further = limits.of_format_3(newcomer, network.exponent())?;
                 let ((key, recovery), limits) =
                     (both(keys)?, limits.or(limits::of_newcomer(network), network.exponent())?);
                 return Ok([Change::Admit { shard, key, recovery, limits }]
                     .into_iter()
-                    .chain(of_keys)
+                    .chain(further)
                     .collect());
             }
             Self::AddShard(args) => return args.changes(folder, network, makes_keys),
@@ -319,7 +331,7 @@ impl Wish {
                     Some(stated) => stated,
                     None => first_limits(folder)?[cooperative.0 as usize],
                 };
-                let mut changes = Vec::from_iter(limits.of_keys(cooperative));
+                let mut changes = limits.of_format_3(cooperative, network.exponent())?;
                 let limits = limits.or(present, network.exponent())?;
                 if changes.is_empty() || limits != present {
                     changes.insert(0, Change::Limits { cooperative, limits });

@@ -158,7 +158,7 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
             (None, before.source_of(&signed.motion))
         }
         Step::Fence(signed) => (Some(&signed.motion), None),
-        Step::Rekey(_) => (None, None),
+        Step::Rekey(_) | Step::Order(_) => (None, None),
     };
     let fences = Fences::known(&session.folder, Vec::new());
     let needs_all = fence.is_some_and(|it| it.without.is_empty() && !fences.is_of_a_move(it.round));

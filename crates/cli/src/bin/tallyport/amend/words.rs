@@ -4,8 +4,8 @@ use anyhow::Result;
 use serde_json::{Value, json};
 use tallyport::council::{Proposal, Proposed};
 use tallyport_protocol::{
-    Amendment, Bounds, Change, Council, Fence, Limits, Motion, Network, Pacing, Resume, ShardId,
-    Signed,
+    Amendment, Bounds, Cap, Change, Council, Fence, Limits, Motion, Network, Pacing, Resume,
+    ShardId, Signed,
 };
 
 use crate::{
@@ -122,6 +122,13 @@ fn of_changes(changes: &[Change], network: &Network) -> String {
                 "Cooperative {cooperative} may have at most {keys} once-keys of {table}. Python clients, verifiers and supervisors from before format 3 cannot read this change, so all must be upgraded first."
             )
         }
+        Change::Cap { cooperative, cap, amount } => match Cap::stated(*amount) {
+            Some(amount) => format!(
+                "The {cap} of cooperative {cooperative} becomes {}.",
+                network.exponent().show(amount)
+            ),
+            None => format!("The council lifts the {cap} of cooperative {cooperative}."),
+        },
         Change::Copy { cooperative, to } => {
             format!(
                 "Cooperative {cooperative} is copied to shard {to}, unless it lives there. Any earlier copy of it is dropped."

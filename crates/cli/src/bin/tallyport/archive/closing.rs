@@ -6,7 +6,7 @@
 //!
 //! A balance includes what is held. In such a moment, what a hold is for has applied nowhere.
 //!
-//! A new network has nothing but balances and once-keys. Whatever else restricts an account is in that file's `status`, so the file
+//! A new network has nothing but balances, once-keys, positions and caps. Whatever else restricts an account is in that file's `status`, so the file
 //! is refused until somebody has seen to it.
 
 use std::{
@@ -132,6 +132,7 @@ impl Closing {
             let own_ms = ledger.switched_ms().unwrap_or(closed_ms);
             keys.since_ms = keys.since_ms.max(own_ms).max(network.keys_since_ms());
             keys.tables.extend(ledger.bequest());
+            keys.positions.extend(ledger.closing_positions());
         }
         let (position, heads) = (ledger.position()?, ledger.stream_heads().collect());
         self.states.insert(header.shard, State { time_ms: header.time_ms, position, heads });
@@ -198,7 +199,7 @@ impl Closing {
         let key_count: usize = keys.tables.values().map(|it| it.records.len()).sum();
         if is_written {
             text += &format!(
-                "\n{ONCE_KEYS} has {}. Keep it beside {CSV}.",
+                "\n{ONCE_KEYS} has {}, and the positions and caps. Keep it beside {CSV}.",
                 count(key_count, "once-key")
             );
         }
@@ -210,7 +211,7 @@ impl Closing {
             );
         }
         if is_written && network.epoch() > 0 {
-            text += "\nA new network keeps this one's number of decimals. It has its own plan's limits, rules and currency, and none of this one's amendments.";
+            text += "\nA new network keeps this one's number of decimals and caps. It has its own plan's other limits, rules and currency, and none of this one's amendments.";
         }
         let states = states.iter().map(|(shard, State { time_ms, position, .. })| {
             json!({ "shard": shard, "height": position.height, "time_ms": time_ms })
@@ -245,6 +246,7 @@ fn name(status: AccountStatus) -> &'static str {
         AccountStatus::Unknown => "unknown",
         AccountStatus::Open => "open",
         AccountStatus::Frozen => "frozen",
+        AccountStatus::Blocked => "blocked",
         AccountStatus::Closed => "closed",
     }
 }

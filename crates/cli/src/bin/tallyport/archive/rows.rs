@@ -232,6 +232,7 @@ fn name(change: AccountChange) -> &'static str {
         AccountChange::Open => "open",
         AccountChange::Freeze => "freeze",
         AccountChange::Unfreeze => "unfreeze",
+        AccountChange::Block => "block",
         AccountChange::Close => "close",
     }
 }
