@@ -13,8 +13,10 @@ import math
 import os
 import re
 import subprocess
+import sys
 import tempfile
 import time
+from collections import Counter
 from contextlib import suppress
 from itertools import accumulate
 from pathlib import Path
@@ -24,7 +26,7 @@ from measure import FAILURES, lines
 SHARD_CORES = 16
 LIGHT_RATE = 1_000
 STEP_S = 3
-STEP_FACTOR = 1.2
+STEP_FACTOR = 1.15
 
 
 def write_trace(path, arguments, phases):
@@ -43,12 +45,29 @@ def write_trace(path, arguments, phases):
 
 
 def pin_replicas(network):
+    """Returns the CPU seconds so far of each shard, and of each other process of the run."""
+    spent = Counter()
     for process in Path("/proc").glob("[0-9]*"):
         with suppress(OSError):
             words = (process / "cmdline").read_text(errors="replace")
             if found := re.search(re.escape(f"{network}/replicas/") + r"(\d+)-", words):
                 for thread in (process / "task").iterdir():
                     os.sched_setaffinity(int(thread.name), {int(found[1])})
+            if str(network.parent) in words:
+                ticks = (process / "stat").read_text().rsplit(")", 1)[1].split()[11:13]
+                spent[("shard", found[1]) if found else ("other", process.name)] += sum(map(int, ticks)) / 100
+    return spent
+
+
+def busy_cores(samples, start_s):
+    """How many cores the shards and the others took in a step: all together, and the busiest."""
+    during = [it for it in samples if start_s <= it[0] <= start_s + STEP_S]
+    if len(during) < 2:
+        return ""
+    (began, before), (ended, after) = during[0], during[-1]
+    spent = after - before
+    kinds = {kind: [it / (ended - began) for key, it in spent.items() if key[0] == kind] for kind in ("shard", "other")}
+    return ", ".join(f"{kind}s {sum(each):.1f}/{max(each, default=0):.2f}" for kind, each in kinds.items())
 
 
 def main():
@@ -68,10 +87,14 @@ def main():
         trace, out = Path(name, "trace.jsonl"), Path(name, "out")
         starts, operations = write_trace(trace, arguments, phases)
         command = [arguments.lab, "run", "--out", out, "--trace", trace, *more]
-        run = subprocess.Popen(command, stdout=subprocess.DEVNULL)
+        said, began, samples = Path(name, "said"), math.inf, []
+        run = subprocess.Popen(command, stdout=subprocess.DEVNULL, stderr=said.open("w"))
         while run.poll() is None:
-            pin_replicas(out / "network")
+            began = min(began, time.monotonic() if "playing" in said.read_text() else math.inf)
+            samples.append((time.monotonic() - began, pin_replicas(out / "network")))
             time.sleep(0.5)
+        if not (out / "report.json").exists():
+            sys.exit(said.read_text())
         waits = [[] for _ in phases]
         for record in lines(out / "history.jsonl"):
             if "debits" in (operation := operations[record["op"]]):
@@ -83,9 +106,9 @@ def main():
             grown_s = list(lines(out / "amendments.jsonl"))[-1]["until_us"] / 1e6
             print(f"it had grown at {grown_s:.0f} s, and the steps began at {starts[1]} s")
     highest, is_carried = 0, True
-    for rate, each in zip(rates, map(sorted, waits[1:]), strict=True):
+    for rate, start_s, each in zip(rates, starts[1:], map(sorted, waits[1:]), strict=False):
         p50, p99 = (each[int(len(each) * it)] for it in (0.5, 0.99))
-        print(f"{rate}/s: p50/p99 {p50:.0f}/{p99:.0f} ms, {each.count(math.inf)} failed")
+        print(f"{rate}/s: p50/p99 {p50:.0f}/{p99:.0f} ms, {each.count(math.inf)} failed, {busy_cores(samples, start_s)}")
         is_carried = is_carried and p99 < 1_000 and each[-1] < math.inf
         highest = rate if is_carried else highest
     print(f"highest rate {highest}")

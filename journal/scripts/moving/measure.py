@@ -66,10 +66,15 @@ def lines(path):
     return map(json.loads, path.open())
 
 
+def movers(command):
+    words = command.split(" --to")[0].split()
+    return {it.split("=")[0] for it in words[2:]} if words[1] == "move" else set()
+
+
 def waits_by_phase(out):
     acts = [it for it in lines(out / "amendments.jsonl") if "plan" not in it["command"]]
     starts = [it["from_us"] for it in acts]
-    moving = [set(it["command"].split()[2:-2]) if "move" in it["command"] else set() for it in acts]
+    moving = [movers(it["command"]) for it in acts]
     operations, waits = list(lines(out / "trace.jsonl"))[1:], defaultdict(list)
     slowest = {}
     for record in lines(out / "history.jsonl"):
@@ -122,7 +127,7 @@ def main():
         print(f"{phase}: p50/p99/max {shown} ms, {each.count(math.inf)} of {len(each)} failed")
     took = [(it["until_us"] - it["from_us"]) / 1e6 for it in acts if "move" in it["command"]]
     whole_s = (acts[-1]["until_us"] - acts[0]["from_us"]) / 1e6
-    moved = sum(len(it["command"].split()[2:-2]) for it in acts if "move" in it["command"])
+    moved = sum(len(movers(it["command"])) for it in acts)
     print(f"{len(took)} commands moved {moved} cooperatives")
     print(f"all commands took {whole_s:.1f} s, and a move {min(took):.1f} to {max(took):.1f} s")
     memory = [it for it in memory if all(it)]

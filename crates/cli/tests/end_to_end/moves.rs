@@ -248,6 +248,21 @@ fn programs_that_have_missed_a_move_find_the_new_shard() {
 }
 
 #[test]
+fn one_command_moves_cooperatives_to_several_shards_with_one_handover_for_each_source() {
+    let scratch = Scratch::new();
+    let _dev =
+        scratch.dev("--shards 3 --cooperatives 9 --accounts-per-cooperative 20 --no-gateways");
+    let moved = scratch.json(&format!("{AMEND} move 0=1 3=2 1 --to 0"), 0);
+    let handed = moved["handovers"].as_array().unwrap().iter().map(|it| &it["cooperatives"]);
+    assert!(moved["epoch"] == 3 && handed.eq(&[json!([0, 3]), json!([1])]), "{moved}");
+    for (payer, shard) in [(0, "1"), (3, "2"), (1, "0")] {
+        let pay = format!("transfer --timeout 100 --from {payer}:1=1.00 --to {payer}:2=1.00");
+        assert!(scratch.json(&pay, 0)["heights"][shard].is_u64());
+    }
+    scratch.json("audit", 0);
+}
+
+#[test]
 fn a_signed_move_is_given_up_without_a_shard_that_is_lost() {
     let scratch = Scratch::new();
     let _dev =
@@ -307,6 +322,8 @@ fn a_move_that_cannot_be_made_is_refused_and_a_copy_can_be_dropped() {
     scratch.json(&format!("{AMEND} format 3"), 0);
     scratch.run("amend move 4 --to 1").exits(2).says("there is no cooperative 4");
     scratch.run("amend move 0 --to 2").exits(2).says("there is no shard 2");
+    scratch.run("amend move 0=1 2").exits(2).says("name cooperative 2's new shard");
+    scratch.run("amend move 0=1 0=0").exits(2).says("cooperative 0 is given two shards");
     scratch.run("amend move 0 --to 0 --propose it").exits(2).says("nothing left to move");
     assert_eq!(scratch.json(&format!("{AMEND} move 0 --to 0"), 0)["epoch"], 1);
 

@@ -75,8 +75,9 @@ fn a_network_grows_under_load_by_the_plans_own_moves() {
     // Which cooperatives move depends on what a busy machine decides in those seconds.
     let acts = fs::read_to_string(bench.path("out/amendments.jsonl")).unwrap();
     assert!(acts.contains("amend add-shard --count 2"), "{acts}");
-    let moved = acts.lines().filter_map(|it| it.split_once("amend move ")?.1.split_once(" --to"));
-    assert_eq!(moved.flat_map(|it| it.0.split(' ')).count(), evidence.moves.len(), "{acts}");
+    let moved =
+        acts.lines().filter_map(|it| it.split_once("amend move ")?.1.split(['"', '-']).next());
+    assert_eq!(moved.flat_map(str::split_whitespace).count(), evidence.moves.len(), "{acts}");
 }
 
 #[test]

@@ -1,10 +1,14 @@
-//! Moving cooperatives to another shard: one amendment copies them, and then one for each source hands them over.
+//! Moving cooperatives to other shards: one amendment copies them, and then one for each source hands them over.
 //!
 //! The command keeps nothing of its own. The network says which step is next, and a step's amendment is the
 //! same each time, so a command that was cut short goes on where it was. The replicas' reports only
 //! say when to take a step: the shards themselves hand nothing over before its copy is whole.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    num::ParseIntError,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
@@ -37,26 +41,48 @@ const STEP_PERCENT: u8 = 10;
 
 #[derive(clap::Args)]
 pub struct Args {
-    /// The cooperatives
-    #[arg(value_name = "COOP", required = true, value_delimiter = ',')]
-    cooperatives: Vec<u32>,
+    /// The cooperatives, each with its new shard unless --to names that
+    #[arg(value_name = "COOP[=SHARD]", required = true, value_delimiter = ',')]
+    #[arg(value_parser = parse_mover)]
+    cooperatives: Vec<(CooperativeId, Option<ShardId>)>,
     /// Their new shard. To drop a copy that has begun, name the shard on which the cooperative lives
     #[arg(long, value_name = "SHARD")]
-    to: u16,
+    to: Option<u16>,
+}
+
+fn parse_mover(text: &str) -> Result<(CooperativeId, Option<ShardId>), ParseIntError> {
+    let (id, to) = text.split_once('=').map_or((text, None), |(id, to)| (id, Some(to)));
+    Ok((CooperativeId(id.parse()?), to.map(str::parse).transpose()?.map(ShardId)))
+}
+
+/// The arguments that move each of these cooperatives to its shard.
+pub fn arguments(homes: &BTreeMap<CooperativeId, ShardId>) -> String {
+    match homes.values().all_equal_value() {
+        Ok(to) => format!("{} --to {to}", homes.keys().join(" ")),
+        Err(_) => homes.iter().map(|(id, to)| format!("{id}={to}")).join(" "),
+    }
 }
 
 impl Args {
-    fn cooperatives(&self) -> BTreeSet<CooperativeId> {
-        self.cooperatives.iter().copied().map(CooperativeId).collect()
+    /// Each cooperative's new shard.
+    fn homes(&self) -> Result<BTreeMap<CooperativeId, ShardId>> {
+        let mut homes = BTreeMap::new();
+        for &(id, to) in &self.cooperatives {
+            let to = to.or(self.to.map(ShardId));
+            let to = to.with_context(|| {
+                format!("name cooperative {id}'s new shard, with --to SHARD or as {id}=SHARD")
+            })?;
+            ensure!(*homes.entry(id).or_insert(to) == to, "cooperative {id} is given two shards");
+        }
+        Ok(homes)
     }
 
     /// The changes of the next amendment that the move needs, which are none if it is made.
     fn next_changes(&self, network: &Network) -> Result<Vec<Change>> {
-        let (cooperatives, to) = (self.cooperatives(), ShardId(self.to));
         ensure!(network.has_format_3(), "a cooperative can move only after `amend format 3`");
-        ensure!(network.has_shard(to), "there is no shard {to}");
         let (mut copies, mut leavers) = (Vec::new(), Vec::new());
-        for cooperative in cooperatives {
+        for (cooperative, to) in self.homes()? {
+            ensure!(network.has_shard(to), "there is no shard {to}");
             let home = network.shard_of(cooperative);
             let home = home.with_context(|| format!("there is no cooperative {cooperative}"))?;
             if network.copy_of(cooperative).map_or(home, |it| it.shard) != to {
@@ -75,15 +101,23 @@ impl Args {
 
     /// Refuses a move that would leave any cooperative short of once-keys.
     pub async fn check_room(&self, session: &Session) -> Result<()> {
-        key_room::check_move(session, &self.cooperatives(), ShardId(self.to)).await
+        for (to, arrivals) in arrivals(&self.homes()?) {
+            key_room::check_move(session, &BTreeSet::from_iter(arrivals), to).await?;
+        }
+        Ok(())
     }
 
     /// The [next changes](Self::next_changes), for a proposal.
     pub fn changes(&self, network: &Network) -> Result<Vec<Change>> {
         let changes = self.next_changes(network)?;
-        ensure!(!changes.is_empty(), "there is nothing left to move to shard {}", self.to);
+        ensure!(!changes.is_empty(), "there is nothing left to move");
         Ok(changes)
     }
+}
+
+/// The cooperatives that each shard is to get.
+fn arrivals(homes: &BTreeMap<CooperativeId, ShardId>) -> BTreeMap<ShardId, Vec<CooperativeId>> {
+    homes.iter().map(|(&id, &to)| (to, id)).into_group_map().into_iter().collect()
 }
 
 fn moved_by(changes: &[Change]) -> Vec<CooperativeId> {
@@ -101,14 +135,11 @@ fn named(cooperatives: &[CooperativeId]) -> String {
 
 /// Takes every step that is left, in a folder that holds enough of the signers' keys.
 pub async fn run(session: &Session, args: &Args) -> Result<Answer> {
-    let (network, to, mut handovers) = (session.network(), ShardId(args.to), Vec::new());
-    let cooperatives = Vec::from_iter(args.cooperatives());
+    let (network, homes, mut handovers) = (session.network(), args.homes()?, Vec::new());
+    let cooperatives = Vec::from_iter(homes.keys().copied());
     let again = |answer: Answer| {
         let command = session.command("amend move");
-        answer.paragraph(format!(
-            "To go on:\n  {command} {} --to {to}",
-            cooperatives.iter().join(" ")
-        ))
+        answer.paragraph(format!("To go on:\n  {command} {}", arguments(&homes)))
     };
     loop {
         let round = Round::ask(session).await?;
@@ -148,11 +179,15 @@ pub async fn run(session: &Session, args: &Args) -> Result<Answer> {
     }
     let word = keyword(Verdict::Success, if handovers.is_empty() { "In place" } else { "Moved" });
     let epoch = network.epoch();
-    let text = format!(
-        "{word}  Shard {to} serves {}. The network is in epoch {epoch}.",
-        named(&cooperatives)
-    );
-    let json = json!({ "epoch": epoch, "shard": to, "cooperatives": cooperatives, "handovers": handovers });
+    let served =
+        arrivals(&homes).into_iter().map(|(to, ids)| format!("Shard {to} serves {}.", named(&ids)));
+    let text = format!("{word}  {} The network is in epoch {epoch}.", served.format(" "));
+    let json = json!({
+        "epoch": epoch,
+        "shard": homes.values().all_equal_value().ok(),
+        "cooperatives": cooperatives,
+        "handovers": handovers,
+    });
     Ok(Answer::new(Verdict::Success, text, json))
 }
 

@@ -1,17 +1,18 @@
 //! `tallyport amend plan`: watches the [load](tallyport_client::Loads), and prints the commands that would [balance](super::balancing) it.
 
-use std::{cmp::Reverse, iter::zip, time::Duration};
+use std::{iter::zip, time::Duration};
 
 use anyhow::{Result, ensure};
 use indicatif::HumanCount;
 use itertools::Itertools;
 use serde_json::json;
 use tallyport_client::Loads;
-use tallyport_protocol::{CooperativeId, Limits, Network};
+use tallyport_protocol::{CooperativeId, Limits, Network, ShardId};
 
 use super::{
     balancing::{Balancing, Member, Plan},
     growth::MOST_ADDED,
+    moves,
 };
 use crate::{
     answer::{Answer, Verdict, keyword, note, warn},
@@ -109,16 +110,16 @@ fn answer(session: &Session, balancing: &Balancing, plan: &Plan) -> Answer {
     let too_large = Vec::from_iter((0..members.len()).filter(|&it| members[it].load > *capacity));
     let (added, fits) = (plan.shards - before.len(), balancing.fits(plan));
 
-    // The shard that takes the most load goes first.
-    let arrivals = movers.iter().copied().into_group_map_by(|&it| plan.homes[it]).into_iter();
-    let load_of = |ids: &[usize]| ids.iter().map(|&it| members[it].load).sum::<u64>();
-    let arrivals = arrivals.sorted_by_key(|(to, ids)| (Reverse(load_of(ids)), *to));
+    let homes = movers.iter().map(|&it| (CooperativeId(it as u32), ShardId(plan.homes[it] as u16)));
     let switch = (!session.network().has_format_3() && added + movers.len() > 0)
         .then(|| "format 3".to_owned());
     let commands = Vec::from_iter(
         (switch.into_iter())
             .chain((added > 0).then(|| format!("add-shard --count {added}")))
-            .chain(arrivals.map(|(to, ids)| format!("move {} --to {to}", ids.iter().join(" ")))),
+            .chain(
+                (!movers.is_empty())
+                    .then(|| format!("move {}", moves::arguments(&homes.collect()))),
+            ),
     );
 
     let verdict = if fits && too_large.is_empty() { Verdict::Success } else { Verdict::Negative };
