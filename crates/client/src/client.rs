@@ -10,8 +10,8 @@ use futures::future::{OptionFuture, join};
 use rand::{CryptoRng, SeedableRng, rngs::StdRng};
 use tallyport_net::{Credentials, Events, Links, Rights, Setbacks, tcp};
 use tallyport_protocol::{
-    AccountId, Action, Certified, CooperativeId, Digest, Few, LiveNetwork, Malformed, Network,
-    Receipt, ReplicaId, Request, RequestKey, SecretKey, ShardId, Signature, SignedRequest,
+    AccountId, Action, Certified, CooperativeId, Digest, LiveNetwork, Malformed, Network, Receipt,
+    ReplicaId, Request, RequestKey, SecretKey, ShardId, Signature, SignedRequest,
     wire::{MoveReport, Status},
 };
 use tokio::{
@@ -306,7 +306,7 @@ impl Client {
             consents.get(&payer).copied().or_else(own).ok_or(Error::NoKey(payer))
         };
         let signatures = request.cosigners(&self.network).into_iter().map(sign);
-        let signatures = signatures.collect::<Result<Few<_>, _>>()?;
+        let signatures = signatures.collect::<Result<_, _>>()?;
         Ok(SignedRequest::new(request, signatures))
     }
 

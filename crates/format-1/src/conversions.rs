@@ -50,7 +50,7 @@ impl From<&Posting> for present::Posting {
 impl From<&SignedRequest> for present::SignedRequest {
     /// A request keeps its encoding, and so its digest and its signatures.
     fn from(SignedRequest { request, signatures, .. }: &SignedRequest) -> Self {
-        Self::new(recode(request), signatures.clone())
+        Self::new(recode(request), signatures.to_vec())
     }
 }
 

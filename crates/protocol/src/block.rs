@@ -73,15 +73,21 @@ pub enum InvalidInputs {
 #[derive(Clone, Debug)]
 pub struct Verified<T> {
     value: T,
-    /// The digests of its requests, if the checks have worked them out.
-    requests: Option<Vec<Digest>>,
+    /// What the checks have worked out on their way, if they were made here.
+    found: Option<Found>,
+}
+
+#[derive(Clone, Debug)]
+struct Found {
+    request_digests: Vec<Digest>,
+    weight: u32,
 }
 
 impl<T> Verified<T> {
     /// Takes a value on the word of a quorum: it is part of a notarized or final block, so correct
     /// replicas have checked it.
     pub fn vouched_by_quorum(value: T) -> Self {
-        Self { value, requests: None }
+        Self { value, found: None }
     }
 }
 
@@ -89,7 +95,12 @@ impl Verified<&Inputs> {
     /// The digest of each of their [requests](Inputs::requests).
     pub fn request_digests(&self, network: &Network) -> Cow<'_, [Digest]> {
         let hash = || Request::digests(network, self.value.requests().map(|it| &it.request)).into();
-        self.requests.as_deref().map_or_else(hash, Cow::Borrowed)
+        self.found.as_ref().map_or_else(hash, |it| Cow::Borrowed(&it.request_digests[..]))
+    }
+
+    /// [`Inputs::weight`].
+    pub fn weight(&self) -> u32 {
+        self.found.as_ref().map_or_else(|| self.value.weight(), |it| it.weight)
     }
 }
 
@@ -188,8 +199,9 @@ impl Inputs {
     ) -> Result<Verified<&Self>, InvalidInputs> {
         let Self { deliveries, frames, previews, nonces, .. } = self;
         let limit = network.rules().block_weight;
-        if self.frame_weight() > limit
-            || self.delivery_weight() > limit
+        let (frame_weight, delivery_weight) = (self.frame_weight(), self.delivery_weight());
+        if frame_weight > limit
+            || delivery_weight > limit
             || previews.iter().map(Self::preview_cost).fold(0, u32::saturating_add)
                 > Self::preview_limit(network)
             || previews.iter().flat_map(|it| &it.evidence).any(|it| !it.is_allowed_in(network))
@@ -211,8 +223,10 @@ impl Inputs {
         self.amendment.iter().try_for_each(|step| step.check(network, rng))?;
         let mut batch = SignatureBatch::default();
         Evidence::check_each(network, shard, deliveries, proofs, for_slices, &mut batch)?;
-        let requests = Some(Frame::check_each(frames, network, shard, for_frames, &mut batch)?);
-        let verified = batch.verify(rng).then_some(Verified { value: self, requests });
+        let request_digests = Frame::check_each(frames, network, shard, for_frames, &mut batch)?;
+        let found =
+            Some(Found { request_digests, weight: frame_weight.saturating_add(delivery_weight) });
+        let verified = batch.verify(rng).then_some(Verified { value: self, found });
         verified.ok_or(ProofError::Signature.into())
     }
 }

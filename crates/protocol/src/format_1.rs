@@ -9,8 +9,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
     Amount, BlockEntries, Decision, DecisionTree, Digest, Domain, EntryLink, Extract, ExtractLine,
-    Few, Memo, Particulars, Request, Roots, Salt, Series, Side, Signature, SignedRequest,
-    group::Groups,
+    Memo, Particulars, Request, Roots, Salt, Series, Side, Signature, SignedRequest, group::Groups,
 };
 
 const BOOKS: Domain = Domain::new("tallyport book roots");
@@ -96,7 +95,7 @@ enum Tags {
 /// What followed a stored block's finality and decisions.
 #[derive(BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Contents {
-    requests: Vec<(Request, Few<Signature>, Tags)>,
+    requests: Vec<(Request, Vec<Signature>, Tags)>,
     roots: BookRoots,
     extracts: Vec<PackedExtract>,
     leaves: Vec<Digest>,

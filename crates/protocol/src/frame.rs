@@ -3,9 +3,9 @@
 //! The signature covers the list of the items' digests. So a leader can leave any item out for 33
 //! bytes, and the signature still holds for the others.
 
-use std::{cell::LazyCell, slice};
+use std::{cell::LazyCell, io, slice};
 
-use borsh::{BorshDeserializeBounded, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 
 use crate::{
     Cooperative, CooperativeId, Digest, Domain, KeptFrame, Keyring, Malformed, Network, Request,
@@ -18,10 +18,6 @@ const FRAME: Domain = Domain::new("tallyport frame");
 
 /// One of a frame's requests.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
-#[expect(
-    clippy::large_enum_variant,
-    reason = "nearly all are whole, and a box would cost an allocation"
-)]
 pub enum Item {
     /// The request itself.
     Whole(SignedRequest),
@@ -56,7 +52,7 @@ impl Item {
 }
 
 /// Requests of one cooperative under one signature and one deadline, which makes each an *attempt*.
-#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize)]
 pub struct Frame {
     /// Whose requests they are.
     pub submitter: CooperativeId,
@@ -72,6 +68,30 @@ pub struct Frame {
     pub signature: Signature,
     /// The submitter's tags on that digest, for home.
     pub tags: Option<Tags>,
+}
+
+/// An item is large, so a frame's list is made at its full length, and never moves.
+impl BorshDeserializeBounded for Frame {
+    fn deserialize_bounded_alloc<R: io::Read>(
+        reader: &mut R,
+        budget: &mut Budget,
+    ) -> io::Result<Self> {
+        let (submitter, home, key_number, start_by_ms) =
+            <_>::deserialize_bounded_alloc(reader, budget)?;
+        let count = u32::deserialize_bounded_alloc(reader, budget)? as usize;
+        budget.charge_array::<Item>(count)?;
+        let mut items = Vec::new();
+        while items.len() < count {
+            // A false length is believed only as far as a true frame's can go.
+            let more = (count - items.len()).min(items.len().max(Self::MAX_ITEMS));
+            items.reserve_exact(more);
+            for _ in 0..more {
+                items.push(Item::deserialize_bounded_alloc(reader, budget)?);
+            }
+        }
+        let (signature, tags) = <_>::deserialize_bounded_alloc(reader, budget)?;
+        Ok(Self { submitter, home, key_number, start_by_ms, items, signature, tags })
+    }
 }
 
 impl Frame {

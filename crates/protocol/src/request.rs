@@ -504,7 +504,7 @@ pub struct SignedRequest {
     /// The body.
     pub request: Request,
     /// One for each of [`Request::cosigners`], in that order, or else the [agent's](Request::needs_agent).
-    pub signatures: Few<Signature>,
+    pub signatures: Vec<Signature>,
     /// What a [return](Request::as_return) needs until it has started. No other request's encoding has a byte for it.
     pub evidence: Option<ReturnEvidence>,
 }
@@ -522,7 +522,7 @@ impl BorshDeserializeBounded for SignedRequest {
         budget: &mut Budget,
     ) -> io::Result<Self> {
         let request = Request::deserialize_bounded_alloc(reader, budget)?;
-        let signatures = Few::deserialize_bounded_alloc(reader, budget)?;
+        let signatures = Vec::deserialize_bounded_alloc(reader, budget)?;
         let evidence = match request.as_return() {
             Some(_) => Option::deserialize_bounded_alloc(reader, budget)?,
             None => None,
@@ -534,13 +534,13 @@ impl BorshDeserializeBounded for SignedRequest {
 /// A request that needs no co-signature.
 impl From<Request> for SignedRequest {
     fn from(request: Request) -> Self {
-        Self::new(request, Few::default())
+        Self::new(request, Vec::new())
     }
 }
 
 impl SignedRequest {
     /// One without evidence.
-    pub fn new(request: Request, signatures: Few<Signature>) -> Self {
+    pub fn new(request: Request, signatures: Vec<Signature>) -> Self {
         Self { request, signatures, evidence: None }
     }
 

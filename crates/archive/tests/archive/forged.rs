@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use futures::future::join_all;
 use tallyport_archive::Segment;
 use tallyport_protocol::{
-    Action, BlockDecisions, Certified, CooperativeId, Few, Finality, Header, RequestKey, encode,
+    Action, BlockDecisions, Certified, CooperativeId, Finality, Header, RequestKey, encode,
 };
 use tokio::{runtime, time::Instant};
 
@@ -25,7 +25,7 @@ fn add_hollow_requests(block: &mut BlockDecisions, count: usize) {
     let decision = *block.decisions.iter().find(|it| it.key == signed.request.key).unwrap();
     let Action::Transfer(transfer) = &mut signed.request.action else { unreachable!() };
     (transfer.debits, transfer.credits, transfer.reference) = Default::default();
-    signed.signatures = Few::default();
+    signed.signatures = Vec::new();
     block.decisions.extend(vec![decision; count]);
     block.requests.extend(vec![signed; count]);
 }

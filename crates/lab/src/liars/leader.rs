@@ -212,7 +212,7 @@ impl Liar {
         let transfer = Transfer { debits, credits, ..Default::default() };
         let id = RequestId((u128::from(time_ms) << 80).to_be_bytes());
         let request = Request::new(submitter, id, MAX_LIFETIME_MS, Action::Transfer(transfer));
-        let junk = SignedRequest::new(request, vec![SPOILED].into());
+        let junk = SignedRequest::new(request, vec![SPOILED]);
         let count = Inputs::preview_limit(&self.network) / Inputs::preview_cost(&junk);
         Some(vec![junk; count as usize])
     }

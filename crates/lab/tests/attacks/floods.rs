@@ -89,7 +89,7 @@ impl Flood {
                     transfer
                         .debits
                         .push(Leg { account: AccountId::new(3, member()), amount: Amount(1) });
-                    SignedRequest::new(request, vec![Signature([1; 64])].into())
+                    SignedRequest::new(request, vec![Signature([1; 64])])
                 };
                 (0..MAX_ITEMS).map(junk).collect()
             }

@@ -104,7 +104,7 @@ fn only_what_leaves_the_cooperative_counts() {
     let leg = Leg { account: AccountId::new(0, 7), amount: Amount(60) };
     for transfer in [Transfer::redemption(leg), Transfer::issue(leg), Transfer::issue(leg)] {
         let request = world.request(Action::Transfer(transfer));
-        let signatures = vec![key(AGENT).sign(&request.digest(&world.network))].into();
+        let signatures = vec![key(AGENT).sign(&request.digest(&world.network))];
         world.submit(&[SignedRequest::new(request, signatures)]);
     }
     world.play("expect 0:7 has 160").stands_at(0, 50, 0).stands_at(3, -50, 0);

@@ -119,7 +119,7 @@ fn the_audit_balances_when_a_cooperative_has_issued_and_its_shards_are_read_at_a
     world.amend(&[0, 1, 2], Change::Agent { key: key(30).public() });
     let issue = Transfer::issue(Leg { account: AccountId::new(1, 7), amount: Amount(500) });
     let request = world.request(Action::Transfer(issue));
-    let signatures = vec![key(30).sign(&request.digest(&world.network))].into();
+    let signatures = vec![key(30).sign(&request.digest(&world.network))];
     world.submit(&[SignedRequest::new(request, signatures)]);
     world.play("send - 0:0=30 -> 1:0=30 \n settle").copy(1, 2).complete_copy();
     let before = world.ledgers.clone();

@@ -26,7 +26,7 @@ fn leg(amount: u64) -> Leg {
 
 fn consented(world: &mut World, signer: u64, transfer: Transfer) -> SignedRequest {
     let request = world.request(Action::Transfer(transfer));
-    let signatures = vec![key(signer).sign(&request.digest(&world.network))].into();
+    let signatures = vec![key(signer).sign(&request.digest(&world.network))];
     SignedRequest::new(request, signatures)
 }
 

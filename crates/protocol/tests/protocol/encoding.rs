@@ -1,8 +1,8 @@
 //! Decoding within a bound on memory.
 
 use tallyport_protocol::{
-    AccountId, Batch, CooperativeId, Message, OnceKey, OnceName, OnceRange, OnceTable, RequestId,
-    RequestKey, Ticket, decode, decode_within, encode,
+    AccountId, Batch, CooperativeId, Digest, Frame, Item, Message, OnceKey, OnceName, OnceRange,
+    OnceTable, RequestId, RequestKey, ShardId, Signature, Ticket, decode, decode_within, encode,
     wire::{EntriesRequest, ToReplica},
 };
 
@@ -23,6 +23,30 @@ fn one_list_is_refused_if_it_outgrows_the_room_though_its_encoding_fits() {
     assert!(bytes.len() < needed_bytes / 2);
     assert!(decode_within::<Batch>(&bytes, needed_bytes / 2).is_err());
     assert_eq!(decode_within::<Batch>(&bytes, needed_bytes * 2).unwrap(), batch);
+}
+
+#[test]
+fn a_frame_takes_no_more_memory_than_its_room_whatever_length_it_claims() {
+    let frame = |count| Frame {
+        submitter: CooperativeId(1),
+        home: ShardId(2),
+        key_number: 3,
+        start_by_ms: 4,
+        items: vec![Item::LeftOut(Digest([5; 32])); count],
+        signature: Signature([6; 64]),
+        tags: None,
+    };
+    for count in [0, 1, Frame::MAX_ITEMS, 5 * Frame::MAX_ITEMS + 1] {
+        let (bytes, room_bytes) =
+            (encode(&frame(count)), size_of::<Frame>() + count * size_of::<Item>());
+        let decoded = decode_within::<Frame>(&bytes, room_bytes).unwrap();
+        assert_eq!((decoded.items.capacity(), decoded), (count, frame(count)));
+        assert!(count == 0 || decode_within::<Frame>(&bytes, room_bytes / 2).is_err());
+    }
+    let mut cut = encode(&frame(10_000));
+    cut.truncate(100);
+    let used = allocation_counter::measure(|| assert!(decode::<Frame>(&cut).is_err()));
+    assert!(used.bytes_max as usize <= (Frame::MAX_ITEMS + 4) * size_of::<Item>());
 }
 
 #[test]

@@ -13,7 +13,7 @@ use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::ready, stream::BoxStream};
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_archive::{Archive, MemoryStore, Reply, Segment, Store, StoreFailure};
-use tallyport_protocol::{Action, Few, Outcome::Committed, catalog::SEGMENT_AGE_MS, encode};
+use tallyport_protocol::{Action, Outcome::Committed, catalog::SEGMENT_AGE_MS, encode};
 use tallyport_replica::{Limits, backup::Findings};
 use tokio::{runtime, time::sleep};
 
@@ -402,7 +402,7 @@ fn nor_does_it_decode_the_records_of_a_forged_segment() {
         let mut hollow = block.requests[0].clone();
         let Action::Transfer(transfer) = &mut hollow.request.action else { unreachable!() };
         (transfer.debits, transfer.credits) = Default::default();
-        hollow.signatures = Few::default();
+        hollow.signatures = Vec::new();
         block.decisions.extend(vec![block.decisions[0]; 200_000]);
         block.requests.extend(vec![hollow; 200_000]);
         block.finality.certified.header.decided += 200_000;

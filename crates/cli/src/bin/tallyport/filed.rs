@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{Few, Request, Signature, SignedRequest, Tags};
+use tallyport_protocol::{Request, Signature, SignedRequest, Tags};
 
 #[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub struct Filed {
     pub request: Request,
-    signatures: Few<Signature>,
+    signatures: Vec<Signature>,
     signers: Signers,
 }
 

@@ -39,10 +39,7 @@ fn draw_and_commit(ticket: u64, signed: &SignedRequest) -> Vec<Message> {
 fn forgeries(world: &mut World) -> Vec<SignedRequest> {
     let (signed, other) =
         (world.signed("0:0=1 1:0=60 -> 0:1=61"), world.signed("0:0=1 1:0=1 -> 0:1=2"));
-    let with = |signatures: Vec<Signature>| SignedRequest {
-        signatures: signatures.into(),
-        ..signed.clone()
-    };
+    let with = |signatures: Vec<Signature>| SignedRequest { signatures, ..signed.clone() };
     let submitter = world.keys.cooperatives[0].sign(&signed.request.digest(&world.network));
     let mut mixed = world.signed("0:0=1 4:0=1 1:0=60 -> 0:1=62");
     mixed.signatures[0] = mixed.signatures[1];
