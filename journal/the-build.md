@@ -43,6 +43,13 @@ These runs, at `797d5ae6` with that lab, were **not** on a quiet machine: its lo
 
 The profile is not kept in the repository. It is megabytes, and goes stale with each change of code or compiler.
 
+## The package, since then
+
+The package is built with one unit of code for each crate. It is trained on `lopsided` while leaders fail, and on `national` in batches, both through gateways. It had been trained on `clearing`, which is what we measure.
+The script drops the caller's compiler flags, so the program needs no instruction beyond the architecture's first.
+
+`panic=abort`, which [the prototype](what-a-transfer-costs.md) had, is left out, since a replica and a provider's gateway both catch their own panics.
+
 ## What did not pay
 
 Ten shards at 12,500 a second with 60 ms blocks, four networks at a time on eight cores each, at `b37fbc0d` on seeds 21 to 23. All made 16.6 to 16.8 blocks a second, with a p99 of 150 to 173 ms.
