@@ -1,19 +1,25 @@
-//! The blocks of a busy network: two-leg transfers among accounts of Zipf 0.9 popularity.
+//! The blocks of a busy network: transfers among accounts of Zipf 0.9 popularity.
 
-use std::{collections::VecDeque, sync::Arc};
+use std::{collections::VecDeque, iter, ops::Range, sync::Arc};
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Zipf;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    AccountId, Action, Amount, Certificate, Evidence, Frame, Inputs, Keyring, Leg, MAX_LIFETIME_MS,
-    Manifest, Network, Opening, OpeningBalances, QUORUM, REPLICAS, ReplicaId, Request, RequestId,
-    Rules, SecretKey, ShardId, Signature, SignedRequest, Slice, TagKeys, TaggedHead, Tagger,
-    Transfer, Verified, encode,
+    AccountId, Action, Amount, Certificate, CooperativeId, Evidence, Few, Frame, Inheritance,
+    InheritedTable, Inputs, Keyring, Leg, MAX_LIFETIME_MS, Manifest, Network, Once, OnceName,
+    OnceRecord, OnceState, OnceTable, Opening, OpeningBalances, QUORUM, REPLICAS, ReplicaId,
+    Request, RequestId, Rules, SecretKey, ShardId, Signature, SignedRequest, Slice, TagKeys,
+    TaggedHead, Tagger, Transfer, Verified, encode,
 };
 
-pub const BLOCK_MS: u64 = 50;
+use crate::Load;
+
+const START_MS: u64 = 1_800_000_000_000;
+const BALANCE: Amount = Amount(100_000_000);
+const BLOCK_MS: u64 = 60;
+const KEYS_UNTIL_MS: u64 = START_MS + 5 * 86_400_000;
 
 const COOPERATIVES_PER_SHARD: u32 = 10;
 
@@ -25,18 +31,79 @@ const UNSIGNED: Signature = Signature([0; 64]);
 const UNCERTIFIED: Certificate =
     Certificate { signers: (1 << QUORUM) - 1, signatures: [UNSIGNED; QUORUM] };
 
-/// The accounts of each cooperative.
-#[derive(Clone, Copy)]
-pub struct Members {
-    pub count: u32,
-    /// Makes a member number of a serial number.
-    pub number: fn(u64) -> u64,
-}
+const NUMBERINGS: [fn(u64) -> u64; 3] = [
+    |serial| serial,
+    |serial| {
+        let shifted = (10_000_000 + serial) * 100;
+        shifted + 98 - shifted % 97
+    },
+    |serial| serial.wrapping_mul(0x9e37_79b9_7f4a_7c15),
+];
 
-impl Members {
-    /// The account at this place among all cooperatives'.
-    fn account(self, place: u32) -> AccountId {
-        AccountId::new(place / self.count, (self.number)((place % self.count).into()))
+impl Load {
+    fn account(&self, cooperative: u32, serial: u32) -> AccountId {
+        AccountId::new(cooperative, NUMBERINGS[self.numbering](serial.into()))
+    }
+
+    fn cooperatives(&self) -> Range<u32> {
+        0..u32::from(self.shards) * COOPERATIVES_PER_SHARD
+    }
+
+    fn opening(&self, rng: &mut ChaCha8Rng) -> OpeningBalances {
+        let accounts = |whose| (0..self.members).map(move |serial| self.account(whose, serial));
+        let lines = self.cooperatives().flat_map(accounts).map(|it| (it, BALANCE));
+        let mut balances = OpeningBalances::new(lines.collect()).unwrap();
+        let record = OnceRecord {
+            holder: RequestId::default(),
+            state: OnceState::Committed,
+            tag: 0,
+            until_ms: KEYS_UNTIL_MS,
+            kept_until_ms: KEYS_UNTIL_MS,
+            steady_until_ms: KEYS_UNTIL_MS - START_MS,
+        };
+        balances.inheritance = self.keys.map(|count| {
+            let tables = self.cooperatives().map(|whose| {
+                let records = (0..count).map(|_| (OnceName(rng.random()).line(0), record));
+                let table = InheritedTable { floor_ms: 0, records: records.collect() };
+                ((CooperativeId(whose), OnceTable::Payments), table)
+            });
+            Inheritance { tables: tables.collect(), ..Inheritance::default() }
+        });
+        balances
+    }
+
+    fn transfer(
+        &self,
+        network: &Network,
+        home: ShardId,
+        time_ms: u64,
+        rng: &mut ChaCha8Rng,
+    ) -> Request {
+        let accounts = u64::from(COOPERATIVES_PER_SHARD * self.members);
+        let popularity = Zipf::new(accounts as f64, 0.9).unwrap();
+        let (is_crossing, count) = (rng.random_bool(self.crossing), rng.random_range(1..=3));
+        let mut named = Vec::new();
+        while named.len() <= if is_crossing { count } else { 1 } {
+            let step =
+                if is_crossing && !named.is_empty() { rng.random_range(1..self.shards) } else { 0 };
+            let residents = network.residents(ShardId((home.0 + step) % self.shards));
+            // A large prime scatters the popular accounts over cooperatives and pages.
+            let place = (rng.sample(popularity) as u64 * 2_654_435_761 % accounts) as u32;
+            let account =
+                self.account(residents[(place / self.members) as usize].0, place % self.members);
+            if !named.contains(&account) {
+                named.push(account);
+            }
+        }
+        let credits =
+            Few::from_iter(named[1..].iter().map(|&account| Leg { account, amount: Amount(100) }));
+        let debit = Leg { account: named[0], amount: Amount(100 * credits.len() as u64) };
+        let transfer = Transfer { debits: vec![debit].into(), credits, ..Default::default() };
+        let id = RequestId::new(time_ms - ID_AGE_MS - rng.random_range(0..BLOCK_MS), rng);
+        let request =
+            Request::new(named[0].cooperative, id, MAX_LIFETIME_MS, Action::Transfer(transfer));
+        let once = Once::new(OnceTable::Payments, OnceName(rng.random()), 0, KEYS_UNTIL_MS);
+        if self.keys.is_some() { request.with_once(once) } else { request }
     }
 }
 
@@ -48,16 +115,16 @@ pub struct Recording {
 }
 
 impl Recording {
-    /// All shards together take `transfers` in each round of blocks. A slice is taken two rounds
-    /// after the block that it comes from.
-    pub fn new(shards: u16, members: Members, transfers: usize, rounds: usize) -> Self {
+    /// A slice is taken two rounds of blocks after the one that it comes from.
+    pub fn new(load: &Load, rounds: usize) -> Self {
         let rng = &mut ChaCha8Rng::seed_from_u64(0);
-        let places = 0..u32::from(shards) * COOPERATIVES_PER_SHARD * members.count;
-        let lines = places.map(|place| (members.account(place), Amount(100_000_000)));
-        let balances = OpeningBalances::new(lines.collect()).unwrap();
-        let (manifest, keyring) = manifest(shards, members.count, balances.opening(), rng);
+        let balances = (load.numbering > 0 || load.keys.is_some()).then(|| load.opening(rng));
+        let generated =
+            Opening::Generated { accounts_per_cooperative: load.members, balance: BALANCE };
+        let opening = balances.as_ref().map_or(generated, OpeningBalances::opening);
+        let (manifest, keyring) = manifest(load.shards, load.members, opening, rng);
         let network = &Arc::new(Network::new(manifest).unwrap());
-        let genesis = |shard| Ledger::genesis(network.clone(), shard, Some(&balances)).unwrap();
+        let genesis = |shard| Ledger::genesis(network.clone(), shard, balances.as_ref()).unwrap();
         let mut ledgers = Vec::from_iter(network.shards().map(genesis));
         let shards = ledgers.iter().map(|ledger| (ledger.clone(), Vec::new())).collect();
         let mut recording = Self { network: network.clone(), keyring, shards };
@@ -71,8 +138,9 @@ impl Recording {
         );
         let mut in_flight = VecDeque::from([vec![Vec::new(); ledgers.len()]]);
         for view in 1..=rounds as u64 {
-            let time_ms = 1_800_000_000_000 + view * BLOCK_MS;
-            let requests = (0..transfers).map(|_| transfer(network, members, time_ms, rng));
+            let time_ms = START_MS + view * BLOCK_MS;
+            let homes = network.shards().flat_map(|home| iter::repeat_n(home, load.transfers));
+            let requests = homes.map(|home| load.transfer(network, home, time_ms, rng));
             let inputs =
                 submit(network, &taggers, ledgers[0].settled().elapsed_ms(time_ms), requests);
             let sent = network.shards().map(|shard| slices(network, &replicas, &ledgers, shard));
@@ -104,23 +172,6 @@ fn manifest(
     Manifest::generate(shards, cooperatives, opening, rules, 20_000, rng)
 }
 
-fn transfer(network: &Network, members: Members, time_ms: u64, rng: &mut ChaCha8Rng) -> Request {
-    let accounts = network.manifest().cooperatives.len() as u64 * u64::from(members.count);
-    let popularity = Zipf::new(accounts as f64, 0.9).unwrap();
-    let mut leg = || {
-        // A large prime scatters the popular accounts over cooperatives and pages.
-        let number = (rng.sample(popularity) as u64 * 2_654_435_761 % accounts) as u32;
-        Leg { account: members.account(number), amount: Amount(100) }
-    };
-    let debit = leg();
-    let credit = std::iter::repeat_with(leg).find(|leg| *leg != debit).unwrap();
-    let transfer =
-        Transfer { debits: vec![debit].into(), credits: vec![credit].into(), ..Default::default() };
-    let id = RequestId::new(time_ms - ID_AGE_MS - rng.random_range(0..BLOCK_MS), rng);
-    let submitter = debit.account.cooperative;
-    Request::new(submitter, id, MAX_LIFETIME_MS, Action::Transfer(transfer))
-}
-
 /// Each shard's frames, given each cooperative's key and tagger.
 fn submit(
     network: &Network,
@@ -131,7 +182,9 @@ fn submit(
     let mut inputs = vec![Inputs::default(); network.shards().len()];
     let mut requests = Vec::from_iter(requests.map(SignedRequest::from));
     requests.sort_by_key(|signed| signed.request.key);
-    for lot in Frame::lots(requests) {
+    // Under the brief's load a frame has two requests.
+    let least = requests.len() / network.shards().len() / 36;
+    for lot in requests.chunks(least.max(1) + 1).flat_map(|it| Frame::lots(it.to_vec())) {
         let (key, tagger) = &taggers[lot[0].request.key.submitter.0 as usize];
         let frame = Frame::sign(network, key, Some(tagger), start_by_ms, lot);
         inputs[frame.home.index()].frames.push(frame);
@@ -170,6 +223,7 @@ fn propose(
     let slices = slices
         .iter()
         .filter_map(fresh)
+        .filter(|slice| !slice.delivery.batches.is_empty())
         .map(|slice| (slice.delivery, Evidence::from(slice.proof).for_replica(0)));
     let (deliveries, proofs): (_, Vec<_>) = slices.unzip();
     let inputs = Inputs { deliveries, ..inputs };
