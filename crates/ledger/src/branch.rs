@@ -272,6 +272,7 @@ impl<'a> Branch<'a> {
                 threads.join(
                     || Hashed::new(decisions, entries, salt, threads),
                     || {
+                        Books::hash_keys(&books.cooperatives);
                         (
                             ids.seal(&mut books.ids),
                             requests.into_iter().map(Decided::kept).collect(),

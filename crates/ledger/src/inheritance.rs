@@ -37,10 +37,10 @@ impl Ledger {
             OnceTable::ALL.map(|it| ((id, it), &own.added.once[it.index()], steady_ms))
         });
         let used = tables.filter(|(_, it, _)| !it.records.is_empty() || it.floor_ms > 0);
-        used.map(|(whose, KeyTable { records, floor_ms }, steady_ms)| {
-            let held = records.iter().filter(|(_, it)| it.state != OnceState::Alias);
+        used.map(|(whose, table, steady_ms)| {
+            let held = table.iter_after(0).filter(|(_, it)| it.state != OnceState::Alias);
             let states = BTreeMap::from_iter(held.map(|(_, it)| (it.holder, it.state)));
-            let records = records.iter().map(|&(key, record)| {
+            let records = table.iter_after(0).map(|(key, record)| {
                 let (state, tag) = match states.get(&record.holder).copied().unwrap_or(record.state)
                 {
                     OnceState::Undecided => (OnceState::Aborted(Reason::Expired), record.tag),
@@ -52,7 +52,7 @@ impl Ledger {
                 let steady_until_ms = record.steady_until_ms.saturating_sub(steady_ms);
                 (key, OnceRecord { state, tag, steady_until_ms, ..record })
             });
-            (whose, InheritedTable { floor_ms: *floor_ms, records: records.collect() })
+            (whose, InheritedTable { floor_ms: table.floor_ms, records: records.collect() })
         })
     }
 }
@@ -65,7 +65,7 @@ impl Books {
         }
         for (&(id, table), InheritedTable { floor_ms, records }) in &keys.tables {
             if let Ok(slot) = residents.binary_search(&id) {
-                let records = records.iter().map(|(&key, &record)| (key, record)).collect();
+                let records = records.iter().map(|(&key, &record)| (key, record.into())).collect();
                 self.cooperatives[slot].added.once[table.index()] =
                     KeyTable { records, floor_ms: *floor_ms };
             }

@@ -25,7 +25,7 @@ mod ids;
 mod inheritance;
 mod moving;
 mod once_keys;
-pub mod records;
+mod records;
 mod roster;
 mod snapshot;
 mod stream;
@@ -274,6 +274,9 @@ impl Ledger {
             || self.accounts.apply(draft.accounts, threads),
         );
         draft.vacated.iter().for_each(|slot| self.ids[2 * slot..][..2].fill(Used::default()));
+        // The paths that the block has replaced are about to be dropped.
+        let requests = draft.decisions.requests.iter().map(|it| &it.request);
+        self.books.prefetch_keys(&self.network, self.header.shard, requests);
         (self.header, self.books, self.heads) = (draft.header, draft.books, draft.heads);
         (self.network, self.next_network) = (draft.network, draft.next_network);
         (self.roots, self.residents) = (draft.roots, draft.residents);

@@ -12,8 +12,8 @@ impl Ledger {
         &self,
         cooperative: CooperativeId,
         table: OnceTable,
-    ) -> impl Iterator<Item = &(OnceKey, OnceRecord)> {
-        self.key_table(cooperative, table).into_iter().flat_map(|it| it.records.iter())
+    ) -> impl Iterator<Item = (OnceKey, OnceRecord)> {
+        self.key_table(cooperative, table).into_iter().flat_map(|it| it.iter_after(0))
     }
 
     /// That table's size and floor, if the cooperative is on this shard.

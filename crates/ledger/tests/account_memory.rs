@@ -119,7 +119,7 @@ fn after_withdrawals(count: u64, have_keys: bool) -> (Ledger, Duration) {
 
 /// So many are more than the spare room of a decoder would hold.
 #[test]
-fn a_once_key_takes_at_most_125_bytes_and_a_snapshot_of_many_restores() {
+fn a_once_key_takes_at_most_80_bytes_and_a_snapshot_of_many_restores() {
     let count = 600_000;
     let [with, without] = [true, false].map(|have_keys| {
         let (ledger, took) = after_withdrawals(count, have_keys);
@@ -132,5 +132,5 @@ fn a_once_key_takes_at_most_125_bytes_and_a_snapshot_of_many_restores() {
     println!(
         "a once-key: {memory:.1} bytes in memory, {snapshot:.1} in a snapshot, {micros:.1} µs"
     );
-    assert!((74.0..=125.0).contains(&memory) && snapshot.round() == 74.0);
+    assert!((67.0..=80.0).contains(&memory) && snapshot.round() == 67.0);
 }

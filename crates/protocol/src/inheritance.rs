@@ -99,7 +99,7 @@ impl Inheritance {
         }
         for ((cooperative, table), InheritedTable { floor_ms, records }) in tables {
             _ = writeln!(text, "table {cooperative} {table} {floor_ms}");
-            for (OnceKey { name, line }, record) in records {
+            for (&OnceKey { name, line }, record) in records {
                 let OnceRecord { holder, state, tag, until_ms, kept_until_ms, steady_until_ms } =
                     record;
                 let state = match state {

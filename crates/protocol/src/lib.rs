@@ -146,7 +146,9 @@ pub use money::{Amount, MAX_EXACT};
 pub use name::RequestName;
 pub use network::{ManifestError, Network};
 pub use notice::{Notice, NoticeKind};
-pub use once::{Once, OnceKey, OnceName, OnceRecord, OnceState, OnceSummary, OnceTable, Void};
+pub use once::{
+    Once, OnceKey, OnceName, OnceRecord, OnceState, OnceSummary, OnceTable, PackedOnceRecord, Void,
+};
 pub use once_proof::{OncePage, OnceProof, OnceRange, PrunedTree, RECORDS};
 pub use opening::{Opening, OpeningBalances, OpeningError};
 pub use pausing::{Pausing, Try};

@@ -4,12 +4,12 @@
 //! [record](OnceRecord) of each key, which says what request *holds* it and how that ended. Any other request with the key is
 //! [void](Void): it moves nothing, and says nothing of the payment. The ledger's `commit/once.rs` has the rule.
 
-use std::fmt;
+use std::{cmp::Ordering, fmt, io};
 
-use borsh::{BorshDeserializeBounded, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 use serde::{Deserialize, Serialize};
 
-use crate::{Digest, Domain, Outcome, Reason, RequestId};
+use crate::{Digest, Domain, Outcome, Reason, RequestId, decode};
 
 const ONCE: Domain = Domain::new("tallyport once");
 
@@ -36,8 +36,8 @@ impl OnceTable {
     /// The keys that a shard's cooperatives share equally, unless the council states a limit.
     pub fn shared_keys(self) -> u64 {
         match self {
-            Self::Payments => 10_000_000,
-            Self::Payrolls => 5_000_000,
+            Self::Payments => 15_000_000,
+            Self::Payrolls => 7_500_000,
         }
     }
 
@@ -57,18 +57,22 @@ impl fmt::Display for OnceTable {
 }
 
 /// The first part of a key. A name's lines can be listed together.
-#[derive(
-    Clone,
-    Copy,
-    PartialEq,
-    Eq,
-    PartialOrd,
-    Ord,
-    Hash,
-    BorshSerialize,
-    BorshDeserializeBounded
-)]
+#[derive(Clone, Copy, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
 pub struct OnceName(pub [u8; 16]);
+
+/// The order of their bytes, with no call to `memcmp`.
+impl Ord for OnceName {
+    #[inline]
+    fn cmp(&self, other: &Self) -> Ordering {
+        u128::from_be_bytes(self.0).cmp(&u128::from_be_bytes(other.0))
+    }
+}
+
+impl PartialOrd for OnceName {
+    fn partial_cmp(&self, other: &Self) -> Option<Ordering> {
+        Some(self.cmp(other))
+    }
+}
 
 impl OnceName {
     /// The name of anything. Callers begin it with a word of their own, so that their names never meet.
@@ -96,12 +100,29 @@ impl fmt::Debug for OnceName {
 
 /// What at most one request holds at a time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-#[derive(BorshSerialize, BorshDeserializeBounded)]
+// A replica has millions, each beside a record of an odd length.
+#[repr(C, packed)]
 pub struct OnceKey {
     /// Its name.
     pub name: OnceName,
     /// Its line under that name, which is 0 for an ISO 20022 transaction and 1 for an idempotency key.
     pub line: u64,
+}
+
+impl BorshSerialize for OnceKey {
+    #[inline]
+    fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
+        (self.name, self.line).serialize(out)
+    }
+}
+
+impl BorshDeserializeBounded for OnceKey {
+    fn deserialize_bounded_alloc<R: io::Read>(
+        reader: &mut R,
+        budget: &mut Budget,
+    ) -> io::Result<Self> {
+        <_>::deserialize_bounded_alloc(reader, budget).map(|(name, line)| Self { name, line })
+    }
 }
 
 impl OnceKey {
@@ -168,7 +189,7 @@ impl Once {
 pub enum Void {
     /// Its `until_ms` is not beyond both the date and the table's floor.
     TooOld,
-    /// Its `until_ms` is more than [`Once::MAX_AHEAD_MS`] ahead.
+    /// Its `until_ms` is more than [`Once::MAX_AHEAD_MS`] ahead, or beyond [`OnceRecord::LAST_MS`].
     TooFar,
     /// The request that it is `under` does not hold line 0 of its name.
     Superseded,
@@ -213,7 +234,7 @@ impl fmt::Display for Void {
 }
 
 /// What home knows of one key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct OnceRecord {
     /// The request that holds it.
     pub holder: RequestId,
@@ -229,8 +250,104 @@ pub struct OnceRecord {
     pub steady_until_ms: u64,
 }
 
+impl OnceRecord {
+    /// A record has no later time, and a later one is kept as this. Like an id's, it is in the year 10889.
+    pub const LAST_MS: u64 = (1 << 48) - 1;
+}
+
+/// A record as a replica keeps it, which is also its encoding.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct PackedOnceRecord {
+    holder: RequestId,
+    /// Undecided, committed, an alias, and then each [`Reason`].
+    state: u8,
+    tag: [u8; 8],
+    times_ms: [[u8; 6]; 3],
+}
+
+impl PackedOnceRecord {
+    fn state(self) -> Option<OnceState> {
+        Some(match self.state {
+            0 => OnceState::Undecided,
+            1 => OnceState::Committed,
+            2 => OnceState::Alias,
+            code => OnceState::Aborted(decode(&[code - 3]).ok()?),
+        })
+    }
+}
+
+impl From<OnceRecord> for PackedOnceRecord {
+    #[inline]
+    fn from(record: OnceRecord) -> Self {
+        let OnceRecord { holder, state, tag, until_ms, kept_until_ms, steady_until_ms } = record;
+        let state = match state {
+            OnceState::Undecided => 0,
+            OnceState::Committed => 1,
+            OnceState::Alias => 2,
+            OnceState::Aborted(reason) => 3 + reason as u8,
+        };
+        let times_ms = [until_ms, kept_until_ms, steady_until_ms].map(|ms| {
+            let [low @ .., _, _] = ms.min(OnceRecord::LAST_MS).to_le_bytes();
+            low
+        });
+        Self { holder, state, tag: tag.to_le_bytes(), times_ms }
+    }
+}
+
+impl From<PackedOnceRecord> for OnceRecord {
+    #[inline]
+    fn from(packed: PackedOnceRecord) -> Self {
+        let [until_ms, kept_until_ms, steady_until_ms] =
+            packed.times_ms.map(|[a, b, c, d, e, f]| u64::from_le_bytes([a, b, c, d, e, f, 0, 0]));
+        let (holder, tag) = (packed.holder, u64::from_le_bytes(packed.tag));
+        let state = packed.state().expect("its state was checked as it was decoded");
+        Self { holder, state, tag, until_ms, kept_until_ms, steady_until_ms }
+    }
+}
+
+impl BorshSerialize for PackedOnceRecord {
+    /// It is one write, since each new key has its whole leaf encoded.
+    #[inline]
+    fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
+        let mut bytes = [self.state; size_of::<Self>()];
+        bytes[..16].copy_from_slice(&self.holder.0);
+        bytes[17..25].copy_from_slice(&self.tag);
+        bytes[25..].copy_from_slice(self.times_ms.as_flattened());
+        out.write_all(&bytes)
+    }
+}
+
+impl BorshDeserializeBounded for PackedOnceRecord {
+    fn deserialize_bounded_alloc<R: io::Read>(
+        reader: &mut R,
+        budget: &mut Budget,
+    ) -> io::Result<Self> {
+        let (holder, state, tag, times_ms) = <_>::deserialize_bounded_alloc(reader, budget)?;
+        let packed = Self { holder, state, tag, times_ms };
+        packed
+            .state()
+            .map(|_| packed)
+            .ok_or_else(|| io::Error::other("a once-key is in no known state"))
+    }
+}
+
+impl BorshSerialize for OnceRecord {
+    fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
+        PackedOnceRecord::from(*self).serialize(out)
+    }
+}
+
+impl BorshDeserializeBounded for OnceRecord {
+    fn deserialize_bounded_alloc<R: io::Read>(
+        reader: &mut R,
+        budget: &mut Budget,
+    ) -> io::Result<Self> {
+        PackedOnceRecord::deserialize_bounded_alloc(reader, budget).map(Self::from)
+    }
+}
+
 /// What has become of a key's holder.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum OnceState {
     /// It waits for votes, and may commit.
     Undecided,

@@ -64,7 +64,10 @@ fn any_other_key_is_a_once_key_unless_it_begins_like_a_time() {
         other => panic!("{key} is {other:?}"),
     };
     let key = once_key("CBS-000123");
-    assert_eq!((key.name.to_string().as_str(), key.line), ("b1ed36b60756f7343684fe2720368380", 1));
+    assert_eq!(
+        (key.name.to_string().as_str(), { key.line }),
+        ("b1ed36b60756f7343684fe2720368380", 1)
+    );
     let uuid = "01a5c8f0-6e80-4abc-8def-0123456789ab";
     assert_eq!(once_key(uuid), once_key(&uuid.to_uppercase()));
     for other in ["cbs-000123", "2027/42", "20270531/0001", "2027-05-31", "1811754000", "a/b"] {

@@ -23,11 +23,12 @@ use std::iter::zip;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    Once, OnceKey, OnceRecord, OnceState, OnceSummary, Request, RequestKey, Void,
+    Few, Network, Once, OnceKey, OnceRecord, OnceState, OnceSummary, PackedOnceRecord, Request,
+    RequestKey, ShardId, Void,
 };
 
 use super::Execution;
-use crate::{moving::OwnClock, records::Records};
+use crate::{books::Books, cooperative::CooperativeState, moving::OwnClock, records::Records};
 
 /// How many of a shard's records one block looks at, and so the most that it drops.
 const SWEPT_RECORDS: usize = 128;
@@ -35,7 +36,7 @@ const SWEPT_RECORDS: usize = 128;
 /// One of a cooperative's tables.
 #[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct KeyTable {
-    pub records: Records<OnceKey, OnceRecord>,
+    pub records: Records<OnceKey, PackedOnceRecord>,
     /// See [`OnceSummary::floor_ms`].
     pub floor_ms: u64,
 }
@@ -52,13 +53,46 @@ impl KeyTable {
         both.iter().any(is_used).then(|| both.each_ref().map(Self::summary))
     }
 
-    /// Stores a record, which lasts at least as long as any that it replaces.
-    fn put(&mut self, key: OnceKey, mut record: OnceRecord) {
-        if let Some(old) = self.records.get(key) {
+    /// Its records, ascending, without the first `count`.
+    pub fn iter_after(&self, count: usize) -> impl Iterator<Item = (OnceKey, OnceRecord)> {
+        self.records.iter_after(count).map(|&(key, it)| (key, it.into()))
+    }
+
+    fn get(&self, key: OnceKey) -> Option<OnceRecord> {
+        self.records.get(key).map(|&it| it.into())
+    }
+
+    /// Stores a record, which lasts at least as long as the one that it replaces.
+    fn put(&mut self, key: OnceKey, old: Option<OnceRecord>, mut record: OnceRecord) {
+        if let Some(old) = old {
             record.kept_until_ms = record.kept_until_ms.max(old.kept_until_ms);
             record.steady_until_ms = record.steady_until_ms.max(old.steady_until_ms);
         }
-        self.records.insert(key, record);
+        self.records.insert(key, record.into());
+    }
+}
+
+impl Books {
+    /// Brings the paths to these requests' keys into the cache.
+    pub fn prefetch_keys<'a>(
+        &self,
+        network: &Network,
+        shard: ShardId,
+        requests: impl Iterator<Item = &'a Request>,
+    ) {
+        let keys = requests.filter_map(|request| {
+            let once = request.once.as_deref()?;
+            let own = self.cooperatives.get(network.slot(shard, request.key.submitter)?)?;
+            Some(once.keys().map(|key| (&own.added.once[once.table.index()].records, key)))
+        });
+        Records::prefetch(keys.flatten());
+    }
+
+    /// Hashes what a block has changed in all tables together.
+    pub fn hash_keys(cooperatives: &[CooperativeState]) {
+        Records::hash_all(
+            cooperatives.iter().flat_map(|own| &own.added.once).map(|it| &it.records),
+        );
     }
 }
 
@@ -70,32 +104,36 @@ impl Execution<'_> {
         if once.until_ms <= self.now_ms.max(table.floor_ms) {
             return Err(Void::TooOld);
         }
-        if once.until_ms - self.now_ms > Once::MAX_AHEAD_MS {
+        if once.until_ms - self.now_ms > Once::MAX_AHEAD_MS || once.until_ms > OnceRecord::LAST_MS {
             return Err(Void::TooFar);
         }
         if let Some(under) = once.under {
-            let opening = table.records.get(once.name.line(0));
+            let opening = table.get(once.name.line(0));
             if opening.is_none_or(|it| it.holder != under || it.state == OnceState::Alias) {
                 return Err(Void::Superseded);
             }
         }
-        let met = once.keys().filter_map(|key| table.records.get(key));
-        let free = once.keys().count() - met.clone().count();
+        let met = Few::from_iter(once.keys().filter_map(|key| table.get(key)));
+        let free = once.keys().count() - met.len();
         if free > 0 && !self.has_room_for_keys(request.key, once, free) {
             return Err(Void::Full);
         }
         let yields = |it: &OnceRecord| {
             once.after == Some(it.holder) && matches!(it.state, OnceState::Aborted(_))
         };
-        let Some(held) = met.copied().find(|it| !yields(it)) else { return Ok(()) };
+        let Some(held) = met.iter().copied().find(|it| !yields(it)) else { return Ok(()) };
 
         let OnceRecord { kept_until_ms, steady_until_ms, .. } =
             self.new_record(request.key, once, OnceState::Alias);
         let table = self.key_table_mut(request.key, once);
         for key in once.keys() {
             let alias = OnceRecord { state: OnceState::Alias, ..held };
-            let record = table.records.get(key).copied().unwrap_or(alias);
-            table.put(key, OnceRecord { kept_until_ms, steady_until_ms, ..record });
+            let old = table.get(key);
+            table.put(
+                key,
+                old,
+                OnceRecord { kept_until_ms, steady_until_ms, ..old.unwrap_or(alias) },
+            );
         }
         Err(Void::Held { holder: held.holder })
     }
@@ -106,12 +144,12 @@ impl Execution<'_> {
         let record = self.new_record(request.key, once, state);
         let table = self.key_table_mut(request.key, once);
         for key in once.keys() {
-            match table.records.get(key).filter(|it| it.state == OnceState::Undecided) {
-                Some(&own) => {
+            match table.get(key) {
+                Some(own) if own.state == OnceState::Undecided => {
                     assert_eq!(own.holder, request.key.id, "an undecided holder has lost its key");
-                    table.records.insert(key, OnceRecord { state, ..own });
+                    table.records.insert(key, OnceRecord { state, ..own }.into());
                 }
-                None => table.put(key, record),
+                old => table.put(key, old, record),
             }
         }
     }
@@ -132,9 +170,8 @@ impl Execution<'_> {
         for (table, clock) in served.flat_map(|own| zip(&mut own.added.once, [own.added.clock; 2]))
         {
             let seen = table.records.len().saturating_sub(skipped).min(left);
-            let due =
-                table.records.iter_after(skipped).take(seen).filter(|it| is_due(&it.1, clock));
-            let due = Vec::from_iter(due.map(|(key, it)| (*key, it.kept_until_ms)));
+            let due = table.iter_after(skipped).take(seen).filter(|it| is_due(&it.1, clock));
+            let due = Vec::from_iter(due.map(|(key, it)| (key, it.kept_until_ms)));
             (skipped, left) = (skipped.saturating_sub(table.records.len()), left - seen);
             for (key, until_ms) in due {
                 table.records.remove(key);
@@ -205,7 +242,7 @@ mod tests {
             steady_until_ms: 60_000,
         };
         let records: Records<_, _> =
-            (0..full.shard_keys() / 100).map(|line| (name.line(line), record)).collect();
+            (0..full.shard_keys() / 100).map(|line| (name.line(line), record.into())).collect();
         for other in &mut ledger.books.cooperatives[1..] {
             other.added.once[full.index()].records = records.clone();
         }

@@ -1,4 +1,4 @@
-//! Fetching a block's accounts from memory all at once, and not one miss after another.
+//! Fetching a block's accounts and once-keys from memory all at once, and not one miss after another.
 //!
 //! Nothing here has any effect on the outcome.
 
@@ -16,6 +16,8 @@ impl Execution<'_> {
         let requested = transfers.flat_map(Transfer::legs).map(|leg| leg.account);
         let ids = Vec::from_iter(requested.chain(postings.map(|p| p.account)));
         self.accounts.prefetch(&ids);
+        let requests = inputs.requests().map(|it| &it.request);
+        self.books.prefetch_keys(self.network, self.shard, requests);
     }
 
     /// The legs on this shard that a message is about.

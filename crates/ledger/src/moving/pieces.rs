@@ -5,7 +5,7 @@ use std::sync::Arc;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
     Account, Amount, Backdated, Cover, Departure, Digest, Domain, IndexPage, NetPosition, OnceKey,
-    OnceRecord, OnceTable, Rekey, RequestId,
+    OnceTable, PackedOnceRecord, Rekey, RequestId,
 };
 
 use super::times::Times;
@@ -48,7 +48,7 @@ pub(super) enum Piece {
     Reservations(Edits<RequestId, Reservation>),
     /// What has been paid back, by the credit's number.
     Returns(Edits<u64, Amount>),
-    Keys(OnceTable, Edits<OnceKey, OnceRecord>),
+    Keys(OnceTable, Edits<OnceKey, PackedOnceRecord>),
     Ids(Queue, Vec<RequestId>),
     Traces(Queue, Vec<u64>),
     /// The copy is complete, and its [tables](tables_digest) have this digest.

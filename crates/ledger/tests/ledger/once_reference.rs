@@ -117,7 +117,7 @@ impl Reference {
                 assert!(before < Some(once.until_ms), "a key has paid twice within one `until`");
             }
         }
-        let records = BTreeMap::from_iter(world.ledgers[0].once_records(OWN, TABLE).copied());
+        let records = BTreeMap::from_iter(world.ledgers[0].once_records(OWN, TABLE));
         for (_, gone) in self.keys.extract_if(.., |key, _| !records.contains_key(key)) {
             assert!(gone.until_ms <= world.tip(HOME).header.time_ms, "a live key has gone");
             assert!(gone.is_alias || self.states[&gone.holder] != OnceState::Undecided);

@@ -177,7 +177,7 @@ pub fn to_client(bytes: &[u8]) -> bool {
                     .once_records(ALL_KEYS.cooperative, ALL_KEYS.table);
                 assert_eq!(
                     page.map(|it| it.records),
-                    Ok(own.copied().collect()),
+                    Ok(own.collect()),
                     "forged once-keys"
                 );
             }

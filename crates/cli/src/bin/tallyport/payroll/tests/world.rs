@@ -366,7 +366,7 @@ impl World {
                 feed.extend(proof.entries());
             }
             let table = OnceTable::Payrolls;
-            let records = ledger.once_records(cooperative, table).cloned().collect();
+            let records = ledger.once_records(cooperative, table).collect();
             let floor_ms = ledger.once_summary(cooperative, table).unwrap().floor_ms;
             let (count, limit, date_ms) = (0, 0, time_ms);
             (cooperative, OnceRecords { records, floor_ms, count, limit, date_ms, height })
