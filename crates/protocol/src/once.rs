@@ -380,3 +380,33 @@ pub struct OnceSummary {
     /// The latest [`OnceRecord::kept_until_ms`] of any record that has been dropped, or 0.
     pub floor_ms: u64,
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::encode;
+
+    #[test]
+    fn a_record_of_each_known_state_comes_back_from_its_43_bytes_and_no_other_does() {
+        let record = OnceRecord {
+            holder: RequestId([1; 16]),
+            state: OnceState::Committed,
+            tag: u64::MAX - 1,
+            until_ms: 1 << 40,
+            kept_until_ms: OnceRecord::LAST_MS,
+            steady_until_ms: 3,
+        };
+        let reasons = (0..=u8::MAX).map_while(|code| decode(&[code]).ok()).map(OnceState::Aborted);
+        let mut states = [OnceState::Undecided, OnceState::Committed, OnceState::Alias]
+            .into_iter()
+            .chain(reasons);
+        let mut bytes = <[u8; 43]>::try_from(encode(&record)).unwrap();
+        for code in 0..=u8::MAX {
+            bytes[16] = code;
+            let expected = states.next().map(|state| OnceRecord { state, ..record });
+            assert_eq!(decode(&bytes).ok(), expected);
+            assert!(expected.is_none_or(|it| encode(&it) == bytes));
+        }
+        assert_eq!(encode(&OnceRecord { kept_until_ms: u64::MAX, ..record }), encode(&record));
+    }
+}

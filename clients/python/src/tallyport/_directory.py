@@ -10,7 +10,7 @@ from .errors import InvalidManifest
 
 _MAX_MEMBERS = 64
 _SHARD_ROOM = 58_720_256
-_ONCE_KEYS = {"payments": (10_000_000, 30_000_000), "payrolls": (5_000_000, 10_000_000)}
+_ONCE_KEYS = {"payments": (15_000_000, 30_000_000), "payrolls": (7_500_000, 10_000_000)}
 """By table, what a shard's cooperatives share unless a limit is stated, and the most in all."""
 
 

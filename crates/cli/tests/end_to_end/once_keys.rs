@@ -83,7 +83,7 @@ async fn a_key_pays_once_from_rival_clients_and_across_a_restart_of_every_replic
 async fn a_full_table_shows_in_the_metrics_and_the_council_raises_its_limit() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(TWO_SHARDS);
-    scratch.run("amend limits 1 --keys 25000001").exits(2).says("over 30000000 once-keys");
+    scratch.run("amend limits 1 --keys 22500001").exits(2).says("over 30000000 once-keys");
     scratch.run("amend limits 1 --keys 1").exits(0).says("at most 1 once-keys of payments");
     let client = client(&scratch);
     let pay = async |once| {
@@ -99,7 +99,7 @@ async fn a_full_table_shows_in_the_metrics_and_the_council_raises_its_limit() {
     }
     let listed = client.once_records(OWN, wages.table, wages.name).await.unwrap();
     assert!(listed.records.keys().map(|it| it.line).eq(0..1_100));
-    assert_eq!((listed.count, listed.limit, listed.floor_ms), (1_100, 2_500_000, 0));
+    assert_eq!((listed.count, listed.limit, listed.floor_ms), (1_100, 3_750_000, 0));
 
     let gauges = [
         r#"once_keys{table="payments"} 1"#,

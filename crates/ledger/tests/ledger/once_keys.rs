@@ -291,7 +291,7 @@ fn a_block_drops_at_most_128_records_and_the_sweep_reaches_all() {
 fn a_full_table_evicts_nothing_still_answers_and_stops_no_wages() {
     let mut world = chartered();
     let limit = |keys| Change::KeyLimit { cooperative: OWN, table: OnceTable::Payments, keys };
-    assert_eq!(OnceTable::ALL.map(|it| world.network.key_limit(OWN, it)), [5_000_000, 2_500_000]);
+    assert_eq!(OnceTable::ALL.map(|it| world.network.key_limit(OWN, it)), [7_500_000, 3_750_000]);
     world.amend(ALL, limit(3)).play(
         "sign a 0:0=1 -> 0:1=1 \n once a a
         sign b 0:0=500 -> 0:1=500 \n once b b

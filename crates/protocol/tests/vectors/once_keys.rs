@@ -60,15 +60,15 @@ fn void_amendments(before: &Network) -> [(&'static str, String); 4] {
     [
         ("needs format 3", void(&[limit(0, Payments, 5)])),
         ("there is no cooperative 5", void(&[SWITCH, limit(5, Payments, 5)])),
-        ("once-keys of payments", void(&[SWITCH, limit(0, Payments, 25_000_001)])),
-        ("once-keys of payrolls", void(&[SWITCH, limit(4, Payrolls, 7_500_001)])),
+        ("once-keys of payments", void(&[SWITCH, limit(0, Payments, 22_500_001)])),
+        ("once-keys of payrolls", void(&[SWITCH, limit(4, Payrolls, 6_250_001)])),
     ]
 }
 
 fn generate() -> Value {
     let before = chartered(&Mint::new(1));
     let changes =
-        vec![admit(2), limit(0, Payments, 25_000_000), SWITCH, limit(4, Payrolls, 7_500_000)];
+        vec![admit(2), limit(0, Payments, 22_500_000), SWITCH, limit(4, Payrolls, 6_250_000)];
     let network = before.network.amended(passed(&before.network, changes).into()).unwrap();
     let mint = Mint { network, keyring: before.keyring.clone() }.executed();
     let manifest = |name: String, toml: String, shards: &[u16]| json!({ "name": name, "toml": toml, "network_id": mint.network.id(), "epoch": 1, "shards": shards });

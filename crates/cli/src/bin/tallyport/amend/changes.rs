@@ -194,10 +194,10 @@ pub struct LimitFlags {
     /// The most money that may be issued to it, less what it has redeemed
     #[arg(long, value_name = "AMOUNT")]
     issued: Option<Decimal>,
-    /// The most once-keys of single payments [default: an equal share of 10 million for its shard]
+    /// The most once-keys of single payments [default: an equal share of 15 million for its shard]
     #[arg(long, value_name = "N")]
     keys: Option<u64>,
-    /// The most once-keys of payrolls' lines [default: an equal share of 5 million for its shard]
+    /// The most once-keys of payrolls' lines [default: an equal share of 7.5 million for its shard]
     #[arg(long, value_name = "N")]
     payroll_keys: Option<u64>,
     #[command(flatten)]
