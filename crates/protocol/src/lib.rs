@@ -120,7 +120,7 @@ pub use equivocation::{Equivocation, EquivocationError, SignedVote};
 pub use evidence::{Evidence, Excerpt, TaggedHead};
 pub use exponent::{AmountError, Decimal, Exponent};
 pub use extract::{Binding, Extract, ExtractLine, ExtractProof, Movement};
-pub use few::Few;
+pub use few::{Few, Short};
 pub use fork::{Fork, ForkError};
 pub use frame::{Frame, Item};
 pub use genesis::Genesis;

@@ -175,11 +175,7 @@ pub fn to_client(bytes: &[u8]) -> bool {
             if verifies && proof.count.certified == *WORLD.tip(VICTIM) {
                 let own = WORLD.ledgers[VICTIM.index()]
                     .once_records(ALL_KEYS.cooperative, ALL_KEYS.table);
-                assert_eq!(
-                    page.map(|it| it.records),
-                    Ok(own.collect()),
-                    "forged once-keys"
-                );
+                assert_eq!(page.map(|it| it.records), Ok(own.collect()), "forged once-keys");
             }
             verifies
         }
