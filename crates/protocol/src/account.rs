@@ -126,7 +126,9 @@ impl Page {
     pub fn leaves_of_encoded(pages: &[EncodedPage]) -> Vec<Digest> {
         let mut leaves = Vec::with_capacity(pages.len());
         let flat = pages.iter().map(|it| it.as_flattened().try_into().expect("it is one page"));
-        PAGE.hash_blocks::<{ size_of::<EncodedPage>() }>(flat, |leaf| leaves.push(leaf));
+        PAGE.hash_blocks::<{ size_of::<EncodedPage>() }>(flat, |some| {
+            leaves.extend_from_slice(some)
+        });
         leaves
     }
 }

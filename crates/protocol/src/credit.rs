@@ -7,7 +7,7 @@ use rand::CryptoRng;
 
 use crate::{
     AccountId, Amount, BookRoots, CooperativeId, DecodeError, Digest, Domain, Finality, Memo,
-    Network, ProofError, RequestKey, Side, SignatureBatch, decode, encode, merkle::Path,
+    Network, ProofError, RequestKey, Series, Side, SignatureBatch, decode, encode, merkle::Path,
 };
 
 const LINE: Domain = Domain::new("tallyport line");
@@ -37,8 +37,8 @@ impl Line {
     }
 
     /// Notices are hashed apart, so that none can pass for a credit.
-    pub(crate) fn leaves(are_notices: bool, lines: impl IntoIterator<Item = Self>) -> Vec<Digest> {
-        if are_notices { NOTICE } else { LINE }.hash_each(lines)
+    pub(crate) fn domain(series: Series) -> Domain {
+        if series.has_notices() { NOTICE } else { LINE }
     }
 }
 

@@ -123,8 +123,10 @@ impl Decision {
         let (owners, sizes): (Vec<_>, Vec<_>) =
             groups.map(|group| (CooperativeId((group[0] >> 32) as u32), group.len())).unzip();
         let seeds = Seed::of_each(salt, Kind::Decisions, owners);
-        let blinds =
-            Seed::blinds(seeds.iter().zip(&sizes).flat_map(|(&seed, &size)| blinding(seed, size)));
+        let blinds = Seed::blinds(
+            leaves.len(),
+            seeds.iter().zip(&sizes).flat_map(|(&seed, &size)| blinding(seed, size)),
+        );
         let order = order.into_iter().map(|key| key as u32).collect();
         DecisionTree {
             seeds,
@@ -200,7 +202,7 @@ impl DecisionTree {
         let roots = groups.map(|(group, number)| {
             let seed = Seed::new(salt, Kind::Decisions, group[0].0, number);
             let leaves = Vec::from_iter(group.iter().map(|&(_, leaf)| leaf));
-            Groups::one(&leaves, &Seed::blinds(blinding(seed, group.len()))).roots()[0]
+            Groups::one(&leaves, &Seed::blinds(group.len(), blinding(seed, group.len()))).roots()[0]
         });
         Tree::new(roots).root()
     }
@@ -267,7 +269,10 @@ impl DecisionGroup {
         };
         all.iter().all(fits).then_some(())?;
         let decisions = all.iter().flat_map(|group| &group.decisions);
-        let blinds = Seed::blinds(all.iter().flat_map(|it| blinding(it.seed, it.decisions.len())));
+        let blinds = Seed::blinds(
+            decisions.clone().count(),
+            all.iter().flat_map(|it| blinding(it.seed, it.decisions.len())),
+        );
         let sizes = all.iter().map(|group| group.decisions.len());
         let groups = Groups::new(&Decision::leaves(decisions.clone()), &blinds, sizes);
         let prove = |(place, &decision)| {

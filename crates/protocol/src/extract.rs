@@ -92,9 +92,10 @@ impl Extract {
         self.first.checked_add(count as u64).filter(|_| (1..=GROUP_LEAVES).contains(&count))?;
         let numbered = self.lines.iter().cloned().zip(self.numbers());
         let lines = numbered.map(|(it, number)| it.shown(self.series.cooperative(), number));
-        let leaves = Line::leaves(self.series.has_notices(), lines);
+        let leaves = Line::domain(self.series).hash_each(lines);
         let placed = self.lines.iter().zip(0..);
-        let blinds = Seed::blinds(placed.map(|(it, at)| (seed, at, it.movement.private(self.era))));
+        let blinds =
+            Seed::blinds(count, placed.map(|(it, at)| (seed, at, it.movement.private(self.era))));
         Some(Groups::one(&leaves, &blinds))
     }
 }

@@ -52,15 +52,18 @@ impl Seed {
 
     /// The blind of each leaf, given its group's seed, its place there, and what only its owner may see.
     pub(crate) fn blinds<Private: BorshSerialize>(
-        leaves: impl IntoIterator<Item = (Self, u32, Private)>,
+        count: usize,
+        leaves: impl Iterator<Item = (Self, u32, Private)>,
     ) -> Vec<Digest> {
         // Each is one block, so it needs no buffer and no sorting by length.
-        let mut blocks = Vec::new();
-        leaves.into_iter().for_each(|(Self(seed), place, private)| {
-            let [_, half] = blocks.push_mut([seed, Digest::ZERO]);
+        let blocks = leaves.map(|(Self(seed), place, private)| {
+            let mut half = Digest::ZERO;
             (place, private).serialize(&mut &mut half.0[..]).expect("they fit in 32 bytes");
+            [seed, half]
         });
-        BLIND.hash_pairs(&blocks)
+        let mut blinds = Vec::with_capacity(count);
+        BLIND.hash_each_pair(blocks, |some| blinds.extend_from_slice(some));
+        blinds
     }
 }
 
@@ -95,8 +98,12 @@ impl Groups {
         pairs.extend(leaves.iter().zip(blinds).map(|(&leaf, &blind)| [leaf, blind]));
         let mut parents = Vec::with_capacity(pairs.capacity());
         let mut roots = vec![Digest::ZERO; widths.len()];
+        let mut level = Vec::with_capacity(leaves.len());
         while parents.len() < pairs.len() {
-            let level = merkle::parents(&pairs[parents.len()..]);
+            level.clear();
+            merkle::each_parent(pairs[parents.len()..].iter().copied(), |some| {
+                level.extend_from_slice(some)
+            });
             let mut rest = &level[..];
             widths.retain_mut(|(group, width)| {
                 let nodes = rest.split_off(..*width).expect("the widths add up");
@@ -115,6 +122,34 @@ impl Groups {
             });
         }
         Self { pairs, parents, roots }
+    }
+
+    /// The [roots](Self::roots) of the same groups, which take a quarter of the memory to find.
+    pub fn only_roots(
+        leaves: Vec<Digest>,
+        blinds: &[Digest],
+        sizes: impl Iterator<Item = usize>,
+    ) -> Vec<Digest> {
+        let (mut widths, mut level) =
+            (Vec::from_iter(sizes.enumerate()), Vec::with_capacity(leaves.len()));
+        let pairs = leaves.iter().zip(blinds).map(|(&leaf, &blind)| [leaf, blind]);
+        merkle::each_parent(pairs, |some| level.extend_from_slice(some));
+        let (mut roots, mut above) = (vec![Digest::ZERO; widths.len()], leaves);
+        while !level.is_empty() {
+            let mut rest = &level[..];
+            let pairs = widths.iter_mut().filter(|it| it.1 > 0).flat_map(|(group, width)| {
+                let mut nodes = rest.split_off(..*width).expect("the widths add up");
+                if let [root] = *nodes {
+                    (roots[*group], nodes) = (root, &[]);
+                }
+                *width = nodes.len().div_ceil(2);
+                merkle::pairs(nodes, Digest::ZERO)
+            });
+            above.clear();
+            merkle::each_parent(pairs, |some| above.extend_from_slice(some));
+            (level, above) = (above, level);
+        }
+        roots
     }
 
     /// One group of all these leaves.

@@ -4,7 +4,7 @@
 //! is a prefix of another of its type, so padding makes no two values alike. It lets values of about
 //! one size share the lanes of a vector register, which is several times faster than taking turns.
 
-use std::{cmp::Ordering, fmt, ops::Range, str::FromStr};
+use std::{cmp::Ordering, fmt, mem, ops::Range, str::FromStr};
 
 use blake3::{
     BLOCK_LEN, IncrementCounter, OUT_LEN,
@@ -18,9 +18,11 @@ use crate::encoding::{append, with_buffer};
 /// How many inputs are hashed together: as many as the widest registers have lanes.
 const LANES: usize = 16;
 
-/// How many values are encoded before any is hashed: enough to find others of their length, and few
-/// enough to stay in the nearest cache.
-const GROUP: usize = 4 * LANES;
+/// Encodings of up to so many blocks share lanes.
+const MOST_BLOCKS: usize = 6;
+
+/// Encodings wait for others of their length until there is this much, which stays in the nearest cache.
+const WAITING_BYTES: usize = 12 << 10;
 
 /// A 256-bit hash.
 #[derive(Clone, Copy, Default, PartialEq, Eq, Hash)]
@@ -104,65 +106,68 @@ impl Domain {
 
     /// The [hash](Self::hash) of each value.
     pub fn hash_each<T: BorshSerialize>(&self, values: impl IntoIterator<Item = T>) -> Vec<Digest> {
-        let mut values = values.into_iter().enumerate().peekable();
-        let mut digests = Vec::with_capacity(values.size_hint().0);
-        let mut spans = Vec::with_capacity(GROUP);
-        while values.peek().is_some() {
-            with_buffer(|buffer| {
-                spans.clear();
-                let group = values.by_ref().take(GROUP);
-                spans.extend(group.map(|(place, value)| (place, append_padded(&value, buffer))));
-                spans.sort_unstable_by_key(|(_, span)| span.len());
-                digests.resize(digests.len() + spans.len(), Digest::ZERO);
-                let of_one_length = spans.chunk_by(|a, b| a.1.len() == b.1.len());
-                for lanes in of_one_length.flat_map(|spans| spans.chunks(LANES)) {
-                    let inputs = lanes.iter().map(|(_, span)| &buffer[span.clone()]);
-                    for (&(place, _), hash) in lanes.iter().zip(self.hash_alike(inputs)) {
-                        digests[place] = Digest(hash);
-                    }
-                }
-            });
-        }
+        let mut digests = Vec::new();
+        self.hash_each_into(values, &mut digests);
         digests
+    }
+
+    /// Appends those hashes to a list.
+    pub(crate) fn hash_each_into<T: BorshSerialize>(
+        &self,
+        values: impl IntoIterator<Item = T>,
+        digests: &mut Vec<Digest>,
+    ) {
+        let (values, mut waiting) = (values.into_iter(), Waiting::default());
+        digests.reserve(values.size_hint().0);
+        with_buffer(|buffer| {
+            // Nested iterators are far quicker when they drive the loop.
+            values.for_each(|value| {
+                let span = append_padded(&value, buffer);
+                waiting.add(self, span, buffer, digests);
+            });
+            waiting.hash_all(self, buffer, digests);
+        });
     }
 
     /// The [hash](Self::hash) of each pair. Pairs need neither encoding nor padding.
     pub fn hash_pairs(&self, pairs: &[[Digest; 2]]) -> Vec<Digest> {
-        // A level of a tree may have one more node to come.
-        let mut digests = Vec::with_capacity(pairs.len() + 1);
-        self.hash_blocks(pairs.iter().map(pair_bytes), |digest| digests.push(digest));
+        let mut digests = Vec::with_capacity(pairs.len());
+        self.hash_each_pair(pairs.iter().copied(), |some| digests.extend_from_slice(some));
         digests
+    }
+
+    /// Hands over the same, a few at a time.
+    #[inline]
+    pub fn hash_each_pair(
+        &self,
+        pairs: impl Iterator<Item = [Digest; 2]>,
+        take: impl FnMut(&[Digest]),
+    ) {
+        self.hash_blocks(pairs.map(pair_bytes), take);
     }
 
     /// Hands over the [hash](Self::hash) of each of some encodings, which are whole blocks and at most one chunk.
     #[inline]
     pub(crate) fn hash_blocks<const BYTES: usize>(
         &self,
-        mut encodings: impl ExactSizeIterator<Item = [u8; BYTES]>,
-        mut take: impl FnMut(Digest),
+        encodings: impl Iterator<Item = [u8; BYTES]>,
+        mut take: impl FnMut(&[Digest]),
     ) {
-        let mut lanes = [[0; BYTES]; LANES];
-        while encodings.len() > 0 {
-            let lanes = &mut lanes[..encodings.len().min(LANES)];
-            lanes.iter_mut().zip(&mut encodings).for_each(|(lane, bytes)| *lane = bytes);
-            let hashes = self.hash_lanes::<BYTES>(lanes.iter().map(|lane| &lane[..]));
-            hashes[..lanes.len()].iter().for_each(|&hash| take(Digest(hash)));
-        }
-    }
-
-    /// Hashes up to [`LANES`] inputs of one length.
-    fn hash_alike<'a>(&self, inputs: impl Iterator<Item = &'a [u8]> + Clone) -> Hashes {
-        match inputs.clone().next().map_or(0, <[u8]>::len) {
-            64 => self.hash_lanes::<64>(inputs),
-            128 => self.hash_lanes::<128>(inputs),
-            192 => self.hash_lanes::<192>(inputs),
-            256 => self.hash_lanes::<256>(inputs),
-            320 => self.hash_lanes::<320>(inputs),
-            384 => self.hash_lanes::<384>(inputs),
-            _ => {
-                let mut hashes = inputs.map(|input| self.hash_bytes(input).0);
-                std::array::from_fn(|_| hashes.next().unwrap_or_default())
+        let (mut lanes, mut busy) = ([[0; BYTES]; LANES], 0);
+        let mut hash = |lanes: &[[u8; BYTES]]| {
+            take(
+                &self.hash_lanes::<BYTES>(lanes.iter().map(|it| &it[..])).map(Digest)
+                    [..lanes.len()],
+            );
+        };
+        encodings.for_each(|bytes| {
+            (lanes[busy], busy) = (bytes, (busy + 1) % LANES);
+            if busy == 0 {
+                hash(&lanes);
             }
+        });
+        if busy > 0 {
+            hash(&lanes[..busy]);
         }
     }
 
@@ -198,8 +203,66 @@ impl Domain {
     }
 }
 
+/// Encodings that lie in a buffer until a register's worth have one length.
+#[derive(Default)]
+struct Waiting {
+    /// By their number of blocks less one: each one's place among the digests, and its start in the buffer.
+    lanes: [[(u32, u32); LANES]; MOST_BLOCKS],
+    counts: [usize; MOST_BLOCKS],
+}
+
+impl Waiting {
+    /// Takes the buffer's last encoding, and gives it the next place.
+    fn add(
+        &mut self,
+        domain: &Domain,
+        span: Range<usize>,
+        buffer: &mut Vec<u8>,
+        digests: &mut Vec<Digest>,
+    ) {
+        let length = (span.len() / BLOCK_LEN).wrapping_sub(1);
+        let Some(count) = self.counts.get_mut(length) else {
+            digests.push(domain.hash_bytes(&buffer[span.clone()]));
+            return buffer.truncate(span.start);
+        };
+        self.lanes[length][*count] = (digests.len() as u32, span.start as u32);
+        digests.push(Digest::ZERO);
+        *count += 1;
+        if *count == LANES {
+            self.hash(domain, length, buffer, digests);
+            if buffer.len() >= WAITING_BYTES || self.counts == [0; MOST_BLOCKS] {
+                self.hash_all(domain, buffer, digests);
+            }
+        }
+    }
+
+    fn hash_all(&mut self, domain: &Domain, buffer: &mut Vec<u8>, digests: &mut [Digest]) {
+        (0..MOST_BLOCKS).for_each(|length| self.hash(domain, length, buffer, digests));
+        buffer.clear();
+    }
+
+    fn hash(&mut self, domain: &Domain, length: usize, buffer: &[u8], digests: &mut [Digest]) {
+        let (lanes, bytes) =
+            (&self.lanes[length][..mem::take(&mut self.counts[length])], (length + 1) * BLOCK_LEN);
+        let inputs = lanes.iter().map(|&(_, start)| &buffer[start as usize..][..bytes]);
+        let hashes = match bytes {
+            _ if lanes.is_empty() => return,
+            64 => domain.hash_lanes::<64>(inputs),
+            128 => domain.hash_lanes::<128>(inputs),
+            192 => domain.hash_lanes::<192>(inputs),
+            256 => domain.hash_lanes::<256>(inputs),
+            320 => domain.hash_lanes::<320>(inputs),
+            _ => domain.hash_lanes::<{ MOST_BLOCKS * BLOCK_LEN }>(inputs),
+        };
+        lanes
+            .iter()
+            .zip(&hashes)
+            .for_each(|(&(place, _), &hash)| digests[place as usize] = Digest(hash));
+    }
+}
+
 #[inline]
-fn pair_bytes([left, right]: &[Digest; 2]) -> [u8; BLOCK_LEN] {
+fn pair_bytes([left, right]: [Digest; 2]) -> [u8; BLOCK_LEN] {
     [left.0, right.0].as_flattened().try_into().expect("two digests are a block")
 }
 

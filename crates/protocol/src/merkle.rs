@@ -6,6 +6,8 @@
 //! In a [blinded](crate::Salt) tree every other leaf is a blind. To whoever checks a path, it is a
 //! tree like any other.
 
+use std::{iter, ops::Range};
+
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{Digest, Domain, ProofError};
@@ -22,12 +24,23 @@ pub fn parents(pairs: &[[Digest; 2]]) -> Vec<Digest> {
     NODE.hash_pairs(pairs)
 }
 
+/// Hands over the same, a few at a time.
+#[inline]
+pub fn each_parent(pairs: impl Iterator<Item = [Digest; 2]>, take: impl FnMut(&[Digest])) {
+    NODE.hash_each_pair(pairs, take);
+}
+
 /// The level above `nodes`. If they are odd in number, the last one's sibling is `filler`.
 pub fn level_above(nodes: &[Digest], filler: &Digest) -> Vec<Digest> {
-    let (pairs, odd) = nodes.as_chunks();
-    let mut above = parents(pairs);
-    above.extend(odd.iter().map(|last| parent(last, filler)));
+    let mut above = Vec::with_capacity(nodes.len().div_ceil(2));
+    each_parent(pairs(nodes, *filler), |some| above.extend_from_slice(some));
     above
+}
+
+/// The same nodes as pairs of siblings.
+pub(crate) fn pairs(nodes: &[Digest], filler: Digest) -> impl Iterator<Item = [Digest; 2]> {
+    let (pairs, odd) = nodes.as_chunks();
+    pairs.iter().copied().chain(odd.iter().map(move |&last| [last, filler]))
 }
 
 /// The siblings between a leaf and the root, lowest first.
@@ -94,8 +107,10 @@ pub(crate) fn roots<'a>(
 /// A whole tree, built once.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Tree {
-    /// The lowest first, the root last.
-    levels: Vec<Vec<Digest>>,
+    /// Level after level, from the lowest to the root.
+    nodes: Vec<Digest>,
+    /// How many the lowest has.
+    width: usize,
     /// Whether each leaf is followed by its blind.
     is_blinded: bool,
 }
@@ -103,11 +118,28 @@ pub struct Tree {
 impl Tree {
     /// Builds the tree over these leaves.
     pub fn new(leaves: impl IntoIterator<Item = Digest>) -> Self {
-        let mut levels = vec![Vec::from_iter(leaves)];
-        while let Some(level @ [_, _, ..]) = levels.last().map(Vec::as_slice) {
-            levels.push(level_above(level, &Digest::ZERO));
+        let mut nodes = Vec::from_iter(leaves);
+        let width = nodes.len();
+        let count = Self::levels(width).last().map_or(0, |top| top.end);
+        nodes.reserve_exact(count - width);
+        nodes.resize(count, Digest::ZERO);
+        for level in Self::levels(width).filter(|it| it.len() > 1) {
+            let (below, mut above) = nodes.split_at_mut(level.end);
+            each_parent(pairs(&below[level], Digest::ZERO), |some| {
+                above
+                    .split_off_mut(..some.len())
+                    .expect("each has its place")
+                    .copy_from_slice(some);
+            });
         }
-        Self { levels, is_blinded: false }
+        Self { nodes, width, is_blinded: false }
+    }
+
+    /// Where each level lies among the nodes.
+    fn levels(width: usize) -> impl Iterator<Item = Range<usize>> {
+        iter::successors(Some(0..width), |it| {
+            (it.len() > 1).then(|| it.end..it.end + it.len().div_ceil(2))
+        })
     }
 
     /// Builds the tree in which each leaf's sibling is its blind.
@@ -128,19 +160,20 @@ impl Tree {
 
     /// The root, which is zero if there are no leaves.
     pub fn root(&self) -> Digest {
-        self.levels[self.levels.len() - 1].first().copied().unwrap_or_default()
+        self.nodes.last().copied().unwrap_or_default()
     }
 
     /// The leaves, without any blinds.
     pub fn leaves(&self) -> Vec<Digest> {
-        self.levels[0].iter().step_by(self.position(1) as usize).copied().collect()
+        self.nodes[..self.width].iter().step_by(self.position(1) as usize).copied().collect()
     }
 
     /// The path from the leaf at this place among the leaves.
     pub fn path(&self, place: usize) -> Path {
         let position = self.position(place) as usize;
-        let below_root = self.levels[..self.levels.len() - 1].iter().enumerate();
-        let siblings = below_root.map(|(depth, level)| level.get((position >> depth) ^ 1));
+        let below_root = Self::levels(self.width).filter(|it| it.len() > 1).enumerate();
+        let siblings =
+            below_root.map(|(depth, level)| self.nodes[level].get((position >> depth) ^ 1));
         Path(siblings.map(|sibling| sibling.copied().unwrap_or_default()).collect())
     }
 }

@@ -58,7 +58,9 @@ impl Salt {
 
     fn blinds_from(self, first: usize, leaves: &[Digest]) -> Vec<Digest> {
         let pairs = (first..).zip(leaves).map(|(place, &leaf)| [self.at(place), leaf]);
-        BLIND.hash_pairs(&Vec::from_iter(pairs))
+        let mut blinds = Vec::with_capacity(leaves.len());
+        BLIND.hash_each_pair(pairs, |some| blinds.extend_from_slice(some));
+        blinds
     }
 
     fn at(self, place: usize) -> Digest {

@@ -76,6 +76,11 @@ impl StreamHead {
         LINK.hash(&(link, batch))
     }
 
+    /// The same for each of several chains, with its next batch.
+    pub fn extend_each(links: &[[Digest; 2]]) -> Vec<Digest> {
+        LINK.hash_pairs(links)
+    }
+
     /// What a head shows of a chain.
     pub fn seal(link: Digest, blind: Digest) -> Digest {
         merkle::parent(&link, &blind)
@@ -84,7 +89,9 @@ impl StreamHead {
     /// The same for each of a shard's chains, in the order of their receivers.
     pub fn seal_each(links: &[Digest], salt: Salt) -> Vec<Digest> {
         let pairs = zip(links, salt.blinds(links)).map(|(&link, blind)| [link, blind]);
-        merkle::parents(&Vec::from_iter(pairs))
+        let mut sealed = Vec::with_capacity(links.len());
+        merkle::each_parent(pairs, |some| sealed.extend_from_slice(some));
+        sealed
     }
 
     /// The leaf.

@@ -6,8 +6,9 @@
 use std::{hint::black_box, mem};
 
 use tallyport_protocol::{
-    Digest,
+    Digest, Short,
     merkle::{self, Path, Place},
+    threads::Threads,
 };
 
 use super::put;
@@ -15,7 +16,7 @@ use super::put;
 const LEAF_BITS: usize = 32;
 
 /// So many pairs of nodes are fetched and hashed together. They fit the nearest cache.
-const PAIRS_AT_ONCE: usize = 128;
+const PAIRS_AT_ONCE: usize = 64;
 
 /// By slot, then by level from the leaves up.
 #[derive(Clone)]
@@ -59,14 +60,14 @@ impl Forest {
 
     /// Hashes changed leaves, which ascend, up to their roots. `earlier` has the unfinalized ancestors'
     /// changes, oldest first, and `leaf_count` each tree's size. Also returns the new roots, with their slots.
-    pub fn rehash<'a>(
+    pub fn rehash(
         &self,
-        earlier: impl Iterator<Item = &'a Rehashed> + Clone,
+        earlier: &[&Rehashed],
         mut changed: Vec<(u64, Digest)>,
         leaf_count: impl Fn(usize) -> u32,
     ) -> (Rehashed, Vec<(usize, Digest)>) {
         let (mut levels, mut roots) = (Vec::new(), Vec::new());
-        let (mut parents, mut pairs) = (Vec::with_capacity(changed.len()), Vec::new());
+        let mut parents = Vec::with_capacity(changed.len());
         while !changed.is_empty() {
             let level = levels.len();
             parents.clear();
@@ -78,18 +79,35 @@ impl Forest {
                     parents.push(position / 2);
                 }
             }
-            let layers = earlier.clone().filter_map(|it| Some(&it.0.get(level)?[..]));
-            let mut layers = Vec::from_iter(layers.chain([&changed[..]]));
-            let mut above = Vec::with_capacity(parents.len());
-            for parents in parents.chunks(PAIRS_AT_ONCE) {
-                pairs.clear();
-                self.fetch(level, parents, &mut pairs);
-                layers.iter_mut().for_each(|layer| overlay(parents, &mut pairs, layer, |&it| it));
-                above.extend(parents.iter().copied().zip(merkle::parents(&pairs)));
-            }
+            let layers = earlier.iter().filter_map(|it| Some(&it.0.get(level)?[..]));
+            let layers = layers.chain(std::iter::once(&changed[..]));
+            let above = Threads::for_weight(2 * parents.len()).in_halves(parents.len(), |it| {
+                self.hash_level(level, &parents[it], layers.clone().collect())
+            });
             levels.push(mem::replace(&mut changed, above));
         }
         (Rehashed(levels), roots)
+    }
+
+    /// Each of these positions with the hash of its two nodes in `level`, under these layers of changes.
+    fn hash_level(
+        &self,
+        level: usize,
+        parents: &[u64],
+        mut layers: Layers<'_, Digest>,
+    ) -> Vec<(u64, Digest)> {
+        let (mut above, mut pairs) =
+            (Vec::with_capacity(parents.len()), [[Digest::ZERO; 2]; PAIRS_AT_ONCE]);
+        for parents in parents.chunks(PAIRS_AT_ONCE) {
+            let pairs = &mut pairs[..parents.len()];
+            self.fetch(level, parents, pairs);
+            layers.iter_mut().for_each(|layer| overlay(parents, pairs, layer, |&it| it));
+            let mut parents = parents.iter();
+            merkle::each_parent(pairs.iter().copied(), |some| {
+                above.extend(some.iter().zip(&mut parents).map(|(&node, &at)| (at, node)));
+            });
+        }
+        above
     }
 
     /// Takes on a final block's changes, after which there are this many trees.
@@ -111,13 +129,15 @@ impl Forest {
         self.0[slot] = vec![Vec::new()];
     }
 
-    /// Appends the pair under each of these parents. It first reads a byte of each, so that their misses overlap.
-    fn fetch(&self, level: usize, parents: &[u64], pairs: &mut Vec<[Digest; 2]>) {
-        for &parent in parents {
-            let (nodes, index) = self.level(level, 2 * parent);
-            black_box(nodes.get(index).map(|node| node.0[0]));
-        }
-        pairs.extend(parents.iter().map(|&parent| self.pair(level, parent)));
+    /// Copies the pair under each of these parents. It first reads a byte of each, so that their misses overlap.
+    fn fetch(&self, level: usize, parents: &[u64], pairs: &mut [[Digest; 2]]) {
+        let trees = parents.chunk_by(|a, b| locate(level + 1, *a).0 == locate(level + 1, *b).0);
+        let places = trees.flat_map(|parents| {
+            let (nodes, _) = self.level(level, 2 * parents[0]);
+            parents.iter().map(move |&it| nodes.get(locate(level, 2 * it).1..).unwrap_or_default())
+        });
+        places.clone().for_each(|nodes| _ = black_box(nodes.first().map(|node| node.0[0])));
+        places.enumerate().for_each(|(at, nodes)| pairs[at] = first_two(nodes));
     }
 
     /// The level of the tree that has a node, and the node's index there.
@@ -131,10 +151,21 @@ impl Forest {
     #[inline]
     fn pair(&self, level: usize, parent: u64) -> [Digest; 2] {
         let (nodes, index) = self.level(level, 2 * parent);
-        let node = |index| *nodes.get(index).unwrap_or(&Digest::ZERO);
-        [node(index), node(index + 1)]
+        first_two(nodes.get(index..).unwrap_or_default())
     }
 }
+
+/// A node that a level lacks is zero.
+#[inline]
+fn first_two(nodes: &[Digest]) -> [Digest; 2] {
+    nodes
+        .first_chunk()
+        .copied()
+        .unwrap_or_else(|| [nodes.first().copied().unwrap_or_default(), Digest::ZERO])
+}
+
+/// The changes of a block's unfinalized ancestors, oldest first, and then its own. Each layer ascends.
+pub(super) type Layers<'a, T> = Short<&'a [(u64, T)], 4>;
 
 /// Writes a layer of changes over the children of the nodes at the positions `parents`, and takes off
 /// the layer all that is not beyond them.

@@ -1,6 +1,6 @@
 //! The accounts as one block sees them while it executes, and hashing what it did to them.
 
-use std::{collections::BTreeMap, mem};
+use std::{collections::BTreeMap, iter, mem};
 
 use foldhash::fast::RandomState;
 use indexmap::IndexMap;
@@ -10,12 +10,12 @@ use tallyport_protocol::{
 
 use super::{
     Changes, IndexChanges, PAGE, Summary, Table, address,
-    forest::{self, overlay},
+    forest::{self, Layers, overlay},
     locate,
 };
 
 /// So many pages are fetched and hashed together. They fit the nearest cache.
-const PAGES_AT_ONCE: usize = 64;
+const PAGES_AT_ONCE: usize = 32;
 
 /// The table, under the changes of a block's unfinalized ancestors, under the block's own edits.
 pub(crate) struct Workspace<'a> {
@@ -90,7 +90,7 @@ impl<'a> Workspace<'a> {
         }
         let new = &mut self.addresses[known..];
         new.sort_unstable_by_key(|&(address, _)| address);
-        for some in new.chunks(2 * PAGES_AT_ONCE) {
+        for some in new.chunks(4 * PAGES_AT_ONCE) {
             let rows = some.iter().map(|&(address, place)| (locate(address), place as usize));
             rows.clone().for_each(|((slot, row), _)| self.table.registers[slot].prefetch(row));
             for ((slot, row), place) in rows {
@@ -244,15 +244,16 @@ impl<'a> Workspace<'a> {
             accounts.extend(written);
             accounts.sort_by_key(|&(address, _)| address);
         }
-        let layers = ancestors.iter().map(|changes| &changes.accounts[..]).chain([&accounts[..]]);
-        let layers = Vec::from_iter(layers);
+        let layers =
+            ancestors.iter().map(|changes| &changes.accounts[..]).chain(iter::once(&accounts[..]));
         let threads = Threads::for_weight(accounts.len());
         let mut positions = Vec::from_iter(accounts.iter().map(|(at, _)| at / u64::from(PAGE)));
         positions.dedup();
         let (page_trees, roots) = table.page_trees.rehash(
-            ancestors.iter().map(|changes| &changes.page_trees),
-            threads
-                .in_halves(positions.len(), |it| hash_pages(table, &positions[it], layers.clone())),
+            &Vec::from_iter(ancestors.iter().map(|changes| &changes.page_trees)),
+            threads.in_halves(positions.len(), |it| {
+                hash_pages(table, &positions[it], layers.clone().collect())
+            }),
             |slot| summaries[slot].account_count.div_ceil(PAGE),
         );
         roots.into_iter().for_each(|(slot, root)| summaries[slot].accounts = root);
@@ -261,9 +262,9 @@ impl<'a> Workspace<'a> {
             index.iter().map(|(&(slot, _), (leaf, it))| (forest::position(slot, *leaf), it.leaf()));
         let mut leaves = Vec::from_iter(leaves);
         leaves.sort_unstable_by_key(|&(position, _)| position);
-        let earlier = ancestors.iter().map(|changes| &changes.index_trees);
+        let earlier = Vec::from_iter(ancestors.iter().map(|changes| &changes.index_trees));
         let (index_trees, roots) =
-            table.index_trees.rehash(earlier, leaves, |slot| summaries[slot].index_pages);
+            table.index_trees.rehash(&earlier, leaves, |slot| summaries[slot].index_pages);
         roots.into_iter().for_each(|(slot, root)| summaries[slot].index = root);
 
         Changes {
@@ -282,7 +283,7 @@ impl<'a> Workspace<'a> {
 fn hash_pages(
     table: &Table,
     positions: &[u64],
-    mut layers: Vec<&[(u64, Account)]>,
+    mut layers: Layers<'_, Account>,
 ) -> Vec<(u64, Digest)> {
     let (mut leaves, mut pages) = (Vec::with_capacity(positions.len()), Vec::new());
     for positions in positions.chunks(PAGES_AT_ONCE) {

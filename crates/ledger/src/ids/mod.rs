@@ -395,16 +395,14 @@ impl<'a> Workspace<'a> {
             ]);
         }
         // Each link needs the one before, so a round takes one link of every chain.
-        let mut links = Vec::with_capacity(chains.len());
+        let (mut links, mut hashes) = (Vec::with_capacity(chains.len()), Vec::new());
         while !chains.is_empty() {
             links.clear();
             chains.retain_mut(|(hash, ids)| {
                 ids.next().map(|&id| links.push([**hash, padded(id)])).is_some()
             });
-            chains
-                .iter_mut()
-                .zip(LINK.hash_pairs(&links))
-                .for_each(|((hash, _), next)| **hash = next);
+            LINK.hash_each_pair(links.iter().copied(), |some| hashes.extend_from_slice(some));
+            chains.iter_mut().zip(hashes.drain(..)).for_each(|((hash, _), next)| **hash = next);
         }
         self.own.iter_mut().for_each(|turnover| turnover.removed.sort_unstable());
         self.own

@@ -73,21 +73,23 @@ impl PackedExtract {
         memos: &Memos,
         decisions: &[Decision],
     ) -> Vec<Digest> {
-        let hash = |extracts: &[Self]| {
+        let sizes = extracts.iter().map(|it| it.movements.len());
+        let mut leaves = Vec::with_capacity(sizes.clone().sum());
+        for extracts in extracts.chunk_by(|a, b| a.series.has_notices() == b.series.has_notices()) {
             let lines = extracts.iter().flat_map(|extract| {
                 let numbered = extract.lines(2, memos, decisions).zip(extract.numbers());
                 numbered.map(|(line, number)| line.shown(extract.series.cooperative(), number))
             });
-            Line::leaves(extracts[0].series.has_notices(), lines)
-        };
-        let mut kinds = extracts.chunk_by(|a, b| a.series.has_notices() == b.series.has_notices());
-        let mut leaves = kinds.next().map(hash).unwrap_or_default();
-        leaves.extend(kinds.flat_map(hash));
-        let blinds = Seed::blinds(extracts.iter().zip(seeds).flat_map(|(extract, &seed)| {
-            let placed = extract.movements.iter().zip(0..);
-            placed.map(move |((_, movement), at)| (seed, at, movement.private(extract.era)))
-        }));
-        Groups::new(&leaves, &blinds, extracts.iter().map(|it| it.movements.len())).roots().to_vec()
+            Line::domain(extracts[0].series).hash_each_into(lines, &mut leaves);
+        }
+        let blinds = Seed::blinds(
+            leaves.len(),
+            extracts.iter().zip(seeds).flat_map(|(extract, &seed)| {
+                let placed = extract.movements.iter().zip(0..);
+                placed.map(move |((_, movement), at)| (seed, at, movement.private(extract.era)))
+            }),
+        );
+        Groups::only_roots(leaves, &blinds, sizes)
     }
 
     fn lines(
