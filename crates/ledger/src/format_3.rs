@@ -8,7 +8,7 @@
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    Departure, Digest, Domain, Header, NetPosition, RequestId, Switch, format,
+    Departure, Digest, Domain, Header, Listed, NetPosition, RequestId, Switch, format,
 };
 
 use crate::{
@@ -110,6 +110,6 @@ impl Books {
 
     pub fn additions_digest(&self) -> InFormat3<Digest> {
         let each = self.cooperatives.iter().map(|own| own.added.summary());
-        InFormat3(self.has_format_3.then(|| ADDITIONS.hash(&(&self.added, Vec::from_iter(each)))))
+        InFormat3(self.has_format_3.then(|| ADDITIONS.hash(&(&self.added, Listed(each)))))
     }
 }

@@ -106,15 +106,16 @@ impl Stream {
         if self.counts.acknowledged < delivery.acknowledged {
             self.window.fade(timers.witnessed_ms(), delivery.view);
         }
-        while self.counts.acknowledged < delivery.acknowledged
-            && let Some(link) = self.unacknowledged.pop()
-        {
-            self.counts.acknowledged += 1;
-            self.counts.landed = link.batch.paid;
-            let (owed, is_light) = (self.batches().len(), self.counts.load < light_load);
-            self.counts.silence_ms = remaining_ms(self.counts.silence_ms, owed, is_light);
-            self.counts.load -= u64::from(link.weight);
-            self.window.acknowledge(&link.batch);
+        let count = delivery.acknowledged.saturating_sub(self.counts.acknowledged);
+        let Self { counts, window, unacknowledged, .. } = self;
+        for owed in (0..unacknowledged.len()).rev().take(count as usize) {
+            unacknowledged.pop(|link| {
+                counts.acknowledged += 1;
+                counts.landed = link.batch.paid;
+                counts.silence_ms = remaining_ms(counts.silence_ms, owed, counts.load < light_load);
+                counts.load -= u64::from(link.weight);
+                window.acknowledge(&link.batch);
+            });
         }
         let seen = self.counts.received.checked_sub(delivery.first);
         let fresh = seen.and_then(|seen| delivery.batches.get(seen as usize..)).unwrap_or_default();
@@ -147,6 +148,10 @@ impl Stream {
         }
         self.counts.load += u64::from(weight);
         self.window.add(&message);
+        if self.open.0.is_empty() {
+            // Most batches have one message or two.
+            self.open.0.reserve_exact(2);
+        }
         self.open.0.push(message);
         self.open.1 += weight;
         self.counts.paid += net;
@@ -172,24 +177,18 @@ impl Stream {
 
     /// Ends a block by closing every batch that is being filled. They are hashed together.
     pub fn flush(streams: &mut [Self]) {
-        let closed = streams.iter_mut().filter_map(|stream| Some((stream.close()?, stream)));
-        let closed = Vec::from_iter(closed);
-        let digests = Batch::digests(closed.iter().map(|(batch, _)| batch));
-        for ((batch, stream), digest) in closed.into_iter().zip(digests) {
-            stream.unacknowledged.push(batch, digest);
+        let mut closed = Vec::with_capacity(streams.len());
+        for stream in streams.iter_mut().filter(|it| it.is_being_written()) {
+            let (messages, _) = mem::take(&mut stream.open);
+            closed.push((&mut stream.unacknowledged, Batch { messages, paid: stream.counts.paid }));
         }
-    }
-
-    fn close(&mut self) -> Option<Batch> {
-        let (messages, _) = mem::take(&mut self.open);
-        (!messages.is_empty()).then_some(Batch { messages, paid: self.counts.paid })
+        BatchQueue::push_each(closed);
     }
 
     /// Hashes the unacknowledged batches anew, under the same numbers, so that no chain spans two formats.
     pub fn restart_chain(&mut self) {
-        for batch in mem::take(&mut self.unacknowledged).batches() {
-            self.unacknowledged.push(Batch::clone(batch), batch.digest());
-        }
+        let batches = self.batches().map(|it| Batch::clone(it)).collect();
+        self.unacknowledged = BatchQueue::new(Digest::ZERO, batches);
     }
 
     /// Notes that block time has moved on by `step_ms`.
@@ -232,7 +231,7 @@ impl Stream {
 
     pub fn unacknowledged(&self) -> Range<u64> {
         let first = self.counts.acknowledged;
-        first..first.saturating_add(self.unacknowledged.batches().len() as u64)
+        first..first.saturating_add(self.unacknowledged.len() as u64)
     }
 
     pub fn batches(&self) -> impl ExactSizeIterator<Item = &Arc<Batch>> {
@@ -320,7 +319,7 @@ impl From<&format_1::stream::Stream> for Stream {
             landed,
             collected,
         };
-        let mut stream = Self { counts, ..Self::default() };
+        let (mut stream, mut batches) = (Self { counts, ..Self::default() }, Vec::new());
         for old in old.unacknowledged.batches() {
             let batch = Batch {
                 messages: old.messages.iter().map(Message::from).collect(),
@@ -328,10 +327,9 @@ impl From<&format_1::stream::Stream> for Stream {
             };
             stream.counts.load += u64::from(batch.weight());
             batch.messages.iter().for_each(|message| stream.window.add(message));
-            let digest = batch.digest();
-            stream.unacknowledged.push(batch, digest);
+            batches.push(batch);
         }
-        stream
+        Self { unacknowledged: BatchQueue::new(Digest::ZERO, batches), ..stream }
     }
 }
 

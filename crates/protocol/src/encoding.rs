@@ -55,6 +55,17 @@ pub(crate) fn append(value: &(impl BorshSerialize + ?Sized), buffer: &mut Vec<u8
     value.serialize(buffer).expect("writing to memory cannot fail");
 }
 
+/// Some items, which are encoded as a list of them is, without being gathered into one.
+#[derive(Debug)]
+pub struct Listed<I>(pub I);
+
+impl<I: ExactSizeIterator<Item: BorshSerialize> + Clone> BorshSerialize for Listed<I> {
+    fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
+        (self.0.len() as u32).serialize(out)?;
+        self.0.clone().try_for_each(|item| item.serialize(out))
+    }
+}
+
 /// The memory that the value in so many bytes may take, unless its reader knows better.
 pub fn usual_room(encoded_bytes: usize) -> usize {
     encoded_bytes.saturating_mul(2).saturating_add(SPARE_BYTES)

@@ -112,7 +112,7 @@ pub use credit::{CreditError, CreditProof, Line, Unprovable};
 pub use decision::{Decision, DecisionGroup, DecisionProof, DecisionTree, Outcome, Reason};
 pub use directory::Directory;
 pub use encoding::{
-    DecodeError, decode, decode_first, decode_within, encode, encode_large, usual_room,
+    DecodeError, Listed, decode, decode_first, decode_within, encode, encode_large, usual_room,
     with_encoding,
 };
 pub use entry::{Backdated, Entry, Holds};

@@ -9,9 +9,9 @@ use std::sync::LazyLock;
 
 use tallyport_format_1 as format_1;
 use tallyport_protocol::{
-    Amount, BookRoots, CooperativeId, Digest, Domain, Era, Holds, KeptFrame, MAX_LIFETIME_MS,
-    Network, Posting, Resident, Rest, Rules, Salt, ShardId, Side, StreamHead, Ticket,
-    catalog::Catalog, merkle::Tree,
+    Amount, BookRoots, CooperativeId, Digest, Domain, Era, Holds, KeptFrame, Listed,
+    MAX_LIFETIME_MS, Network, Posting, Resident, Rest, Rules, Salt, ShardId, Side, StreamHead,
+    Ticket, catalog::Catalog, merkle::Tree,
 };
 
 pub(crate) use self::stored::Stored;
@@ -224,7 +224,7 @@ impl Books {
 
     /// What is under [`tallyport_protocol::Header::books`].
     pub fn roots(&self) -> BookRoots {
-        let earnings = Vec::from_iter(self.streams.iter().map(|it| it.window().earnings()));
+        let earnings = Listed(self.streams.iter().map(|it| it.window().earnings()));
         let others = (self.standing.leases(), earnings, self.amending.next, self.amending.rekeys);
         let rest = Rest {
             clock_ms: self.timers.witnessed_ms(),
@@ -252,11 +252,11 @@ impl Books {
 
     /// The digest of all that the commit protocol goes by, but for the leases.
     fn working_digest(&self) -> Digest {
-        let streams = Vec::from_iter(self.streams.iter().map(Stream::summary));
+        let streams = Listed(self.streams.iter().map(Stream::summary));
         let Self { tickets_issued, undecided, promises, ids, timers, cooperatives, era, .. } = self;
-        let ids = Vec::from_iter(ids.iter().map(Tally::summary));
+        let ids = Listed(ids.iter().map(Tally::summary));
         let standing = (self.standing.summary(), &self.closings);
-        let eras = Vec::from_iter(cooperatives.iter().map(|own| own.entries.era));
+        let eras = Listed(cooperatives.iter().map(|own| own.entries.era));
         let notice_eras = (0_u32..).zip(cooperatives.iter().map(|own| own.notices.era));
         let notice_eras = Vec::from_iter(notice_eras.filter(|&(_, era)| era > 0));
         let default_limits = Vec::from_iter(cooperatives.iter().map_while(|own| own.default_limit));

@@ -18,11 +18,11 @@
 //! Home's own legs are in no stream, nor are those of a shard that has not been asked yet. Every block copies the
 //! transfers that wait for votes, so each cooperative has a [limit](Waiting) for them too.
 
-use std::{collections::BTreeMap, mem};
+use std::mem;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    Batch, CooperativeId, Few, Leg, MAX_LEGS, Message, Network, Rules, ShardId, SignedRequest,
+    Batch, CooperativeId, Leg, MAX_LEGS, Message, Network, Rules, ShardId, Short, SignedRequest,
     Transfer,
 };
 
@@ -90,8 +90,8 @@ pub(crate) fn demands(
     home: ShardId,
     signed: &SignedRequest,
     time_ms: u64,
-) -> Few<(ShardId, u32)> {
-    let mut demands = Few::<(ShardId, u32)>::default();
+) -> Short<(ShardId, u32), 4> {
+    let mut demands = Short::<(ShardId, u32), 4>::default();
     let transfer = signed.request.transfer().filter(|_| !signed.request.has_expired(time_ms));
     let Some(Transfer { debits, credits, purpose, .. }) = transfer else { return demands };
     // The payer of a reservation is only prepared, as a payee is.
@@ -279,25 +279,32 @@ impl Waiting {
     }
 }
 
-/// A weight for each cooperative that has any.
+/// A weight for each cooperative that has any, ascending. Every block copies one for each stream.
 #[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
-struct Weights(BTreeMap<CooperativeId, u32>);
+struct Weights(Short<(CooperativeId, u32), 6>);
 
 impl Weights {
+    fn place(&self, cooperative: CooperativeId) -> Result<usize, usize> {
+        self.0.binary_search_by_key(&cooperative, |it| it.0)
+    }
+
     fn of(&self, cooperative: CooperativeId) -> u32 {
-        self.0.get(&cooperative).copied().unwrap_or(0)
+        self.place(cooperative).map_or(0, |at| self.0[at].1)
     }
 
     fn add(&mut self, cooperative: CooperativeId, weight: u32) {
-        if weight > 0 {
-            *self.0.entry(cooperative).or_default() += weight;
+        match self.place(cooperative) {
+            Ok(at) => self.0[at].1 += weight,
+            Err(at) if weight > 0 => self.0.insert(at, (cooperative, weight)),
+            Err(_) => {}
         }
     }
 
     fn remove(&mut self, cooperative: CooperativeId, weight: u32) {
-        match self.0.get_mut(&cooperative) {
-            Some(own) if *own > weight => *own -= weight,
-            _ => _ = self.0.remove(&cooperative),
+        match self.place(cooperative) {
+            Ok(at) if self.0[at].1 > weight => self.0[at].1 -= weight,
+            Ok(at) => _ = self.0.remove(at),
+            Err(_) => {}
         }
     }
 }

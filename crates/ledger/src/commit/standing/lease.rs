@@ -17,10 +17,9 @@
 //! Where there is a pause, home sends a heartbeat, but only if the lease would otherwise lapse while the pair is warm. So a
 //! transfer causes at most four heartbeats, and a lone one, which seldom has a successor in time, causes none.
 
-use std::collections::VecDeque;
-
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_format_1::{self as format_1, commit::standing::lease::Lease as OldLease};
+use tallyport_protocol::Short;
 
 use crate::{stream::Stream, timers::Timers};
 
@@ -38,7 +37,7 @@ pub(super) struct Lease {
     /// The view of the sending that it counts from.
     view: u64,
     /// What an acknowledgement could yet renew it by, oldest first.
-    marks: VecDeque<Mark>,
+    marks: Short<Mark, 3>,
     /// How many have been sent, and when the last was.
     sent: (u64, u64),
     warm_until_ms: u64,
@@ -93,11 +92,11 @@ impl Lease {
 
     /// Counts the acknowledgements that came with no more batches than home has now taken.
     pub fn renew(&mut self, received: u64, lease_ms: u64) {
-        while let Some(&Mark { at_ms, view, told: Some(told), .. }) = self.marks.front()
+        while let Some(&Mark { at_ms, view, told: Some(told), .. }) = self.marks.first()
             && told <= received
         {
             (self.ends_ms, self.view) = (self.ends_ms.max(at_ms + lease_ms), view);
-            self.marks.pop_front();
+            self.marks.remove(0);
         }
     }
 
@@ -116,8 +115,8 @@ impl Lease {
             self.sent = (sent, timers.elapsed_ms());
             let now_ms = timers.elapsed_ms().min(timers.witnessed_ms() + lease_ms / 4);
             self.marks.retain(|mark| now_ms < mark.at_ms + lease_ms);
-            if self.marks.back().is_none_or(|mark| mark.at_ms < now_ms) {
-                self.marks.push_back(Mark { sent, at_ms: now_ms, view, told: None });
+            if self.marks.last().is_none_or(|mark| mark.at_ms < now_ms) {
+                self.marks.push(Mark { sent, at_ms: now_ms, view, told: None });
             }
         }
     }
