@@ -252,7 +252,7 @@ impl<'a> Branch<'a> {
         let leader = leaders::leader(parent.shard, view);
         let bodies = || inputs.request_digests(network);
         let run = || {
-            let ((), digests) = threads.join(|| execution.prefetch(&inputs), bodies);
+            let ((), digests) = threads.join(|| execution.prefetch(&inputs, weight), bodies);
             execution.run(parent, leader, &inputs, &digests);
         };
         let beside = || {

@@ -209,11 +209,13 @@ impl Summary {
         }
         self.decisions.end += decisions.len() as u64;
         self.dates = self.dates.with(time_ms);
-        for &Decision { key, .. } in decisions {
-            let is_late = key.id.time_ms() + MAX_LIFETIME_MS < time_ms;
-            let origin = Origin::of(then.shard_of(key.submitter), shard, key.submitter, is_late);
+        let kind =
+            |it: &Decision| (it.key.submitter, it.key.id.time_ms() + MAX_LIFETIME_MS < time_ms);
+        for alike in decisions.chunk_by(|a, b| kind(a) == kind(b)) {
+            let (submitter, is_late) = kind(&alike[0]);
+            let origin = Origin::of(then.shard_of(submitter), shard, submitter, is_late);
             let span = slot(&mut self.ids, origin, Span::EMPTY);
-            *span = span.with(key.id.time_ms());
+            *span = span.join(Span::of(alike.iter().map(|it| it.key.id.time_ms())));
         }
         for extract in extracts {
             slot(&mut self.entries, extract.series, extract.numbers()).end = extract.numbers().end;

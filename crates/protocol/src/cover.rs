@@ -50,6 +50,11 @@ impl Cover {
         self.find(member).is_some()
     }
 
+    /// Some consecutive members that it has, which are all of them if they are numbered in order.
+    pub fn first_run(&self) -> Option<[u64; 2]> {
+        self.runs[Numbering::Plain as usize].0.first().map(|run| [run.first, run.last])
+    }
+
     /// Adds a member.
     pub fn insert(&mut self, member: u64) {
         self.add(member);

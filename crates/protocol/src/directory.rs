@@ -107,7 +107,7 @@ impl Directory {
 
     /// Whether the council has suspended a cooperative.
     pub fn is_suspended(&self, id: CooperativeId) -> bool {
-        self.membership(id).is_some_and(|membership| membership.is_suspended)
+        self.route(id).is_some_and(|it| it.is_suspended)
     }
 
     /// Whether the council has halted a shard, and not yet [resumed](crate::Resume) it.

@@ -31,14 +31,23 @@ pub struct Stay {
 pub(crate) struct Placement {
     /// By cooperative.
     homes: Roster<Homes>,
+    routes: Roster<Route>,
     /// By shard. A list that has not changed is shared with the epoch before.
     slots: Vec<Arc<[CooperativeId]>>,
     residents: Vec<Arc<[CooperativeId]>>,
 }
 
+/// All that a leg needs to know of its cooperative. Eight share a cache line.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Route {
+    shard: ShardId,
+    slot: u32,
+    pub is_suspended: bool,
+}
+
 #[derive(Clone, Debug)]
 struct Homes {
-    /// The last of `stays`, which every transfer reads.
+    /// The last of `stays`.
     present: Stay,
     stays: Arc<[Stay]>,
     copy: Option<Stay>,
@@ -50,7 +59,7 @@ impl Placement {
         let (mut homes, shards) = (self.homes.clone(), manifest.replicas.len() / REPLICAS);
         let mut slots = Vec::from_iter(self.slots.iter().map(|it| it.to_vec()));
         slots.resize(shards, Vec::new());
-        let mut residents = vec![Vec::new(); shards];
+        let (mut residents, mut routes) = (vec![Vec::new(); shards], self.routes.clone());
         for (at, entry) in manifest.cooperatives.iter().enumerate() {
             let id = CooperativeId(at as u32);
             residents[entry.shard.index()].push(id);
@@ -71,9 +80,18 @@ impl Placement {
             if homes[at].copy.map(|it| it.shard) != destination {
                 homes[at].copy = destination.map(begin);
             }
+            let is_suspended = bylaws.memberships.get(at).is_some_and(|it| it.is_suspended);
+            let route =
+                Route { shard: entry.shard, slot: homes[at].present.slot as u32, is_suspended };
+            if at == routes.len() {
+                routes.push(route);
+            } else if routes[at] != route {
+                routes[at] = route;
+            }
         }
         Self {
             homes,
+            routes,
             slots: shared(slots, &self.slots),
             residents: shared(residents, &self.residents),
         }
@@ -98,7 +116,7 @@ impl Directory {
     /// Where a cooperative's accounts are, if there is such a cooperative.
     #[inline]
     pub fn shard_of(&self, id: CooperativeId) -> Option<ShardId> {
-        self.homes(id).map(|it| it.present.shard)
+        self.route(id).map(|it| it.shard)
     }
 
     /// The cooperatives that live on a shard, ascending.
@@ -114,7 +132,7 @@ impl Directory {
     /// The slot of a cooperative that lives on `shard`.
     #[inline]
     pub fn slot(&self, shard: ShardId, id: CooperativeId) -> Option<usize> {
-        self.homes(id).filter(|it| it.present.shard == shard).map(|it| it.present.slot)
+        self.route(id).filter(|it| it.shard == shard).map(|it| it.slot as usize)
     }
 
     /// A shard's residents, ascending, each after its slot.
@@ -176,6 +194,10 @@ impl Directory {
     }
 
     #[inline]
+    pub(crate) fn route(&self, id: CooperativeId) -> Option<&Route> {
+        self.placement.routes.get(id.0 as usize)
+    }
+
     fn homes(&self, id: CooperativeId) -> Option<&Homes> {
         self.placement.homes.get(id.0 as usize)
     }

@@ -156,6 +156,9 @@ impl Register {
 
     /// The index page that answers for a number, after its place in the index.
     pub fn index_page(&self, member: u64) -> (u32, &IndexPage) {
+        if let [only] = &self.index[..] {
+            return (0, only);
+        }
         let (_, &page) = self.ranges.range(..=member).next_back().expect("a page begins at 0");
         (page, &self.index[page as usize])
     }

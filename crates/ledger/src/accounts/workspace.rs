@@ -70,18 +70,18 @@ impl<'a> Workspace<'a> {
         }
     }
 
-    /// Copies accounts ahead of need. It changes nothing but the time that reading them takes.
-    pub fn prefetch(&mut self, ids: &[AccountId]) {
-        let pages = Vec::from_iter(ids.iter().filter_map(|&id| {
-            let slot = self.slot(id)?;
-            Some((id, slot, self.table.registers.get(slot)?.index_page(id.member).1))
-        }));
+    /// Copies accounts ahead of need, given their slots. It changes nothing but the time that reading them takes.
+    pub fn prefetch(&mut self, ids: &[(AccountId, usize)]) {
+        let page = |&(id, slot): &(AccountId, usize)| {
+            Some(self.table.registers.get(slot)?.index_page(id.member).1)
+        };
+        let pages = Vec::from_iter(ids.iter().map(page));
         let rows =
-            pages.into_iter().filter_map(|(id, slot, it)| Some((id, slot, it.row(id.member)?)));
-        let (rows, known) = (Vec::from_iter(rows), self.addresses.len());
+            Vec::from_iter(pages.into_iter().zip(ids).map(|(it, (id, _))| it?.row(id.member)));
+        let known = self.addresses.len();
         self.copies.reserve(rows.len());
         self.addresses.reserve(rows.len());
-        for (id, slot, row) in rows {
+        for (&(id, slot), row) in ids.iter().zip(rows).filter_map(|(it, row)| Some((it, row?))) {
             let place = self.copies.len() as u32;
             self.copies.entry(id).or_insert_with(|| {
                 self.addresses.push((address(slot, row), place));

@@ -1,12 +1,12 @@
 //! Home's part: ask for votes, count them, and decide.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_format_1 as format_1;
 use tallyport_protocol::{
     Credit, Digest, Few, Frame, Memo, Message, Parties, Posting, Purpose, Reason, Refusal,
-    RequestKey, ShardId, Side, SignedRequest, Ticket, Transfer,
+    RequestKey, ShardId, Short, Side, SignedRequest, Ticket, Transfer,
 };
 
 use super::{Execution, outcome_of};
@@ -108,11 +108,11 @@ impl Execution<'_> {
         }
         let is_covered = elsewhere
             .iter()
-            .all(|(&it, legs)| !transfer.full_vote && self.can_rely_on(key, it, legs));
+            .all(|(it, legs)| !transfer.full_vote && self.can_rely_on(key, *it, legs));
         self.hold(&postings, transfer.purpose);
         self.count_return(&signed.request);
         let shards = 1 + elsewhere.len() as u16;
-        elsewhere.keys().for_each(|&shard| self.keep_warm(shard));
+        elsewhere.iter().for_each(|&(shard, _)| self.keep_warm(shard));
         if is_covered {
             let (parties, memo) = (Parties::of(transfer), Memo::of(transfer));
             self.post(key, &postings, parties, &memo);
@@ -129,6 +129,7 @@ impl Execution<'_> {
         let (ticket, signed) = (self.books.next_ticket(), Arc::new(signed.kept()));
         let enlist = |(shard, postings)| Participant { shard, postings, vote: Vote::Unasked };
         let participants = elsewhere.into_iter().map(enlist).collect();
+        let postings = postings.iter().copied().collect();
         let undecided = Undecided { key, request, deadline_ms, postings, signed, participants };
         self.books.undecided.insert(ticket, undecided);
         self.ask(ticket);
@@ -240,8 +241,8 @@ impl Execution<'_> {
     }
 
     /// Sorts a transfer's legs into home's and those of each other shard.
-    fn split(&self, transfer: &Transfer) -> Result<(Few<Posting>, ByShard), Refusal> {
-        let (mut own, mut elsewhere) = (Few::default(), ByShard::new());
+    fn split(&self, transfer: &Transfer) -> Result<(Short<Posting, 2>, ByShard), Refusal> {
+        let (mut own, mut elsewhere) = (Short::default(), ByShard::new());
         for posting @ Posting { leg, account, .. } in transfer.postings() {
             if transfer.purpose.answered_reservation().is_none() {
                 self.check_membership(account, leg)?;
@@ -249,14 +250,18 @@ impl Execution<'_> {
             match self.network.shard_of(account.cooperative) {
                 None => return Err(Refusal { reason: Reason::UnknownAccount, leg }),
                 Some(shard) if shard == self.shard => own.push(posting),
-                Some(shard) => elsewhere.entry(shard).or_default().push(posting),
+                Some(shard) => match elsewhere.binary_search_by_key(&shard, |it| it.0) {
+                    Ok(at) => elsewhere[at].1.push(posting),
+                    Err(at) => elsewhere.insert(at, (shard, Few::from_iter([posting]))),
+                },
             }
         }
         Ok((own, elsewhere))
     }
 }
 
-type ByShard = BTreeMap<ShardId, Few<Posting>>;
+/// Ascending.
+type ByShard = Vec<(ShardId, Few<Posting>)>;
 
 /// Debits come first among a shard's legs.
 fn is_debited(postings: &[Posting]) -> bool {

@@ -354,6 +354,14 @@ impl<'a> Workspace<'a> {
         Ids { settled, since: blocks.filter_map(move |block| block.get(slot)) }
     }
 
+    /// Makes room for so many more ids in each queue.
+    pub fn expect(&mut self, counts: &[usize]) {
+        for (Turnover { used, is_used, .. }, &count) in self.own.iter_mut().zip(counts) {
+            used.reserve_exact(count);
+            is_used.reserve(count);
+        }
+    }
+
     pub fn remember(&mut self, slot: usize, tally: &mut Tally, id: RequestId) {
         self.own[slot].used.push(id);
         self.own[slot].is_used.insert(id);

@@ -1,8 +1,8 @@
 //! A set of one shard's accounts, which is copied for every block and seldom changes.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
-use borsh::{BorshDeserializeBounded, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 use tallyport_format_1 as format_1;
 use tallyport_protocol::{AccountId, CooperativeId, Cover, Digest, Domain};
 
@@ -12,24 +12,53 @@ const COVERS: Domain = Domain::new("tallyport covers");
 
 /// A [`Cover`] for each of some cooperatives, ascending. A clone shares them, and their digest.
 #[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
-pub(super) struct Covers(SharedList<Arc<Cover>>);
+pub(super) struct Covers(SharedList<Entry>);
+
+/// A cover, after as much of it as most credits need. It is encoded as the cover alone.
+#[derive(Clone, BorshSerialize)]
+struct Entry {
+    #[borsh(skip)]
+    cooperative: CooperativeId,
+    #[borsh(skip)]
+    first_run: Option<[u64; 2]>,
+    cover: Arc<Cover>,
+}
+
+impl From<Arc<Cover>> for Entry {
+    fn from(cover: Arc<Cover>) -> Self {
+        Self { cooperative: cover.cooperative(), first_run: cover.first_run(), cover }
+    }
+}
+
+impl BorshDeserializeBounded for Entry {
+    fn deserialize_bounded_alloc<R: io::Read>(
+        reader: &mut R,
+        budget: &mut Budget,
+    ) -> io::Result<Self> {
+        Arc::<Cover>::deserialize_bounded_alloc(reader, budget).map(Self::from)
+    }
+}
 
 impl Covers {
-    pub fn contains(&self, id: AccountId) -> bool {
-        self.of(id.cooperative).is_some_and(|cover| cover.contains(id.member))
+    pub fn contains(&self, AccountId { cooperative, member }: AccountId) -> bool {
+        self.place(cooperative).is_ok_and(|place| {
+            let Entry { first_run, cover, .. } = &self.0[place];
+            first_run.is_some_and(|[first, last]| (first..=last).contains(&member))
+                || cover.contains(member)
+        })
     }
 
     /// Those of its covers that `other` does not have as they are.
     pub fn beyond<'a>(&'a self, other: &'a Self) -> impl Iterator<Item = &'a Arc<Cover>> {
         let candidates = if self.digest() == other.digest() { &[] } else { &self.0[..] };
-        candidates.iter().filter(|&cover| other.of(cover.cooperative()) != Some(cover))
+        candidates.iter().map(|it| &it.cover).filter(|&it| other.of(it.cooperative()) != Some(it))
     }
 
     /// Puts a cover in the place of its cooperative's.
     pub fn replace(&mut self, cover: Arc<Cover>) {
         match self.place(cover.cooperative()) {
-            Ok(place) => self.0.edit()[place] = cover,
-            Err(place) => self.0.edit().insert(place, cover),
+            Ok(place) => self.0.edit()[place] = cover.into(),
+            Err(place) => self.0.edit().insert(place, cover.into()),
         }
     }
 
@@ -39,10 +68,12 @@ impl Covers {
         }
     }
 
-    /// The cover of a cooperative that has one.
-    pub fn edit(&mut self, cooperative: CooperativeId) -> &mut Cover {
+    /// Changes the cover of a cooperative that has one.
+    pub fn edit(&mut self, cooperative: CooperativeId, change: impl FnOnce(&mut Cover)) {
         let place = self.place(cooperative).expect("a shard changes only its residents' accounts");
-        Arc::make_mut(&mut self.0.edit()[place])
+        let Entry { first_run, cover, .. } = &mut self.0.edit()[place];
+        change(Arc::make_mut(cover));
+        *first_run = cover.first_run();
     }
 
     pub fn digest(&self) -> Digest {
@@ -50,16 +81,16 @@ impl Covers {
     }
 
     pub fn of(&self, cooperative: CooperativeId) -> Option<&Arc<Cover>> {
-        Some(&self.0[self.place(cooperative).ok()?])
+        Some(&self.0[self.place(cooperative).ok()?].cover)
     }
 
     fn place(&self, cooperative: CooperativeId) -> Result<usize, usize> {
-        self.0.binary_search_by_key(&cooperative, |cover| cover.cooperative())
+        self.0.binary_search_by_key(&cooperative, |it| it.cooperative)
     }
 }
 
 impl From<&format_1::commit::standing::covers::Covers> for Covers {
     fn from(old: &format_1::commit::standing::covers::Covers) -> Self {
-        Self(old.0.list.iter().map(|cover| Arc::new(cover.as_ref().into())).collect())
+        Self(old.0.list.iter().map(|cover| Arc::new(Cover::from(cover.as_ref())).into()).collect())
     }
 }

@@ -66,12 +66,12 @@ impl Given {
 impl Standing {
     /// Puts an open account on offer. Each home is told when it next pays this shard.
     pub fn offer(&mut self, id: AccountId) {
-        self.offer.edit(id.cooperative).insert(id.member);
+        self.offer.edit(id.cooperative, |it| it.insert(id.member));
     }
 
     /// Takes an account off the offer, and has every home told that holds a vote for it.
     pub fn withdraw(&mut self, id: AccountId) {
-        self.offer.edit(id.cooperative).remove(id.member);
+        self.offer.edit(id.cooperative, |it| it.remove(id.member));
         for (given, is_due) in self.given.edit().iter_mut().zip(&mut self.is_due) {
             *is_due |= given.latest().contains(id);
             if given.unheeded.as_ref().is_some_and(|it| it.contains(id)) {
