@@ -87,7 +87,8 @@ impl Load {
                 let idle = followers.iter().filter(|_| later == 0).flat_map(|all| all.unhosted());
                 own.cooperatives.extend(idle.map(|id| (id, keys.cooperatives[&id].clone())));
                 let hosted = Vec::from_iter(own.cooperatives.keys().copied());
-                let player = Player::connect(folder.network(), own, keys.clone(), &config)?;
+                let mut player = Player::connect(folder.network(), own, keys.clone(), &config)?;
+                player.has_once_keys = plan.once_keys;
                 let hosted =
                     hosted.into_iter().filter_map(|id| Some((id, player.client(id).ok()?)));
                 let following = followers.as_mut().map(|all| all.host(hosted));

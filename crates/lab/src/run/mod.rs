@@ -140,6 +140,8 @@ pub struct Plan {
     pub drill: Option<Drill>,
     /// Whether every cooperative follows its feed.
     pub follow_feeds: bool,
+    /// Whether the lab's own clients give every transfer a once-key.
+    pub once_keys: bool,
 }
 
 impl Plan {

@@ -12,7 +12,9 @@ use futures::{
     future::{Either, join_all},
 };
 use tallyport_client::{Client, Config, Credentials, Error};
-use tallyport_protocol::{CooperativeId, Network, ShardId, SignedRequest};
+use tallyport_protocol::{
+    CooperativeId, Network, Once, OnceName, OnceTable, ShardId, SignedRequest,
+};
 
 use super::{
     clock::RunClock,
@@ -27,6 +29,8 @@ use crate::{
 /// A transfer that has queued for this long for the player's own thread is refused.
 const STALE_AFTER: Duration = Duration::from_secs(2);
 
+const KEY_LIFE_MS: u64 = 86_400_000;
+
 pub struct Player {
     /// One for the cooperatives of each shard, as a provider's gateway has. That of no shard is the auditor's.
     clients: BTreeMap<Option<ShardId>, Client>,
@@ -35,6 +39,8 @@ pub struct Player {
     signer: Client,
     /// The transfers that will be retried, once they are signed.
     kept: HashMap<Op, SignedRequest>,
+    /// Whether each transfer gets a once-key of its own.
+    pub has_once_keys: bool,
 }
 
 impl Player {
@@ -53,7 +59,7 @@ impl Player {
             clients.insert(home, Client::connect(network.clone(), keys, config.clone())?);
         }
         let signer = Client::connect(network.clone(), all, config.clone())?;
-        Ok(Self { clients, signer, kept: HashMap::new() })
+        Ok(Self { clients, signer, kept: HashMap::new(), has_once_keys: false })
     }
 
     /// The client of one of its cooperatives.
@@ -100,13 +106,20 @@ impl Player {
 
     fn signed(&mut self, cue: &Cue, is_stale: bool) -> Result<SignedRequest, Error> {
         let Action::Transfer(transfer) = &cue.action else { unreachable!("retries are resolved") };
+        let sign = || {
+            let mut request = self.signer.new_request(action(transfer))?;
+            if self.has_once_keys {
+                let (name, until_ms) =
+                    (OnceName::of(&request.key), request.expires_ms + KEY_LIFE_MS);
+                request = request.with_once(Once::new(OnceTable::Payments, name, 0, until_ms));
+            }
+            self.signer.sign_request(request, &BTreeMap::new())
+        };
         match cue.repeats.map(|first| self.kept.entry(first)) {
             None if is_stale => Err(Error::Refused),
-            None => self.signer.sign(action(transfer)),
+            None => sign(),
             Some(Entry::Occupied(kept)) => Ok(kept.get().clone()),
-            Some(Entry::Vacant(slot)) => {
-                Ok(slot.insert(self.signer.sign(action(transfer))?).clone())
-            }
+            Some(Entry::Vacant(slot)) => Ok(slot.insert(sign()?).clone()),
         }
     }
 }

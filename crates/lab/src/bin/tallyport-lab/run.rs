@@ -108,6 +108,9 @@ pub struct RunArgs {
     /// Have every cooperative follow its feed, and check what the feeds say
     #[arg(long)]
     follow_feeds: bool,
+    /// Give every transfer a once-key
+    #[arg(long, conflicts_with_all = ["gateways", "providers", "drill"])]
+    once_keys: bool,
     /// Run `tallyport amend` with these arguments, parted by spaces or commas, such as "add-shard". Several run in turn, from a fifth of the way in.
     /// After "plan", the commands that it proposes run too
     #[arg(long, value_name = "ARGUMENTS", conflicts_with_all = ["dir", "build", "drill", "flood"])]
@@ -160,6 +163,7 @@ impl RunArgs {
             receipts: self.receipts,
             drill: self.drill,
             follow_feeds,
+            once_keys: self.once_keys,
         };
         Ok((plan, trace))
     }
