@@ -276,7 +276,7 @@ impl Ledger {
         draft.vacated.iter().for_each(|slot| self.ids[2 * slot..][..2].fill(Used::default()));
         // The paths that the block has replaced are about to be dropped.
         let requests = draft.decisions.requests.iter().map(|it| &it.request);
-        self.books.prefetch_keys(&self.network, self.header.shard, requests);
+        self.books.prefetch_keys(&self.network, self.header.shard, requests, false);
         (self.header, self.books, self.heads) = (draft.header, draft.books, draft.heads);
         (self.network, self.next_network) = (draft.network, draft.next_network);
         (self.roots, self.residents) = (draft.roots, draft.residents);

@@ -61,15 +61,15 @@ impl KeyTable {
     fn get(&self, key: OnceKey) -> Option<OnceRecord> {
         self.records.get(key).map(|&it| it.into())
     }
+}
 
-    /// Stores a record, which lasts at least as long as the one that it replaces.
-    fn put(&mut self, key: OnceKey, old: Option<OnceRecord>, mut record: OnceRecord) {
-        if let Some(old) = old {
-            record.kept_until_ms = record.kept_until_ms.max(old.kept_until_ms);
-            record.steady_until_ms = record.steady_until_ms.max(old.steady_until_ms);
-        }
-        self.records.insert(key, record.into());
+/// A record that lasts at least as long as the one that it replaces.
+fn outlasting(old: Option<OnceRecord>, mut record: OnceRecord) -> PackedOnceRecord {
+    if let Some(old) = old {
+        record.kept_until_ms = record.kept_until_ms.max(old.kept_until_ms);
+        record.steady_until_ms = record.steady_until_ms.max(old.steady_until_ms);
     }
+    record.into()
 }
 
 impl Books {
@@ -79,13 +79,14 @@ impl Books {
         network: &Network,
         shard: ShardId,
         requests: impl Iterator<Item = &'a Request>,
+        with_records: bool,
     ) {
         let keys = requests.filter_map(|request| {
             let once = request.once.as_deref()?;
             let own = self.cooperatives.get(network.slot(shard, request.key.submitter)?)?;
             Some(once.keys().map(|key| (&own.added.once[once.table.index()].records, key)))
         });
-        Records::prefetch(keys.flatten());
+        Records::prefetch(keys.flatten(), with_records);
     }
 
     /// Hashes what a block has changed in all tables together.
@@ -129,11 +130,8 @@ impl Execution<'_> {
         for key in once.keys() {
             let alias = OnceRecord { state: OnceState::Alias, ..held };
             let old = table.get(key);
-            table.put(
-                key,
-                old,
-                OnceRecord { kept_until_ms, steady_until_ms, ..old.unwrap_or(alias) },
-            );
+            let record = OnceRecord { kept_until_ms, steady_until_ms, ..old.unwrap_or(alias) };
+            table.records.insert(key, outlasting(old, record));
         }
         Err(Void::Held { holder: held.holder })
     }
@@ -144,13 +142,13 @@ impl Execution<'_> {
         let record = self.new_record(request.key, once, state);
         let table = self.key_table_mut(request.key, once);
         for key in once.keys() {
-            match table.get(key) {
+            table.records.update(key, |old| match old.map(|&it| OnceRecord::from(it)) {
                 Some(own) if own.state == OnceState::Undecided => {
                     assert_eq!(own.holder, request.key.id, "an undecided holder has lost its key");
-                    table.records.insert(key, OnceRecord { state, ..own }.into());
+                    OnceRecord { state, ..own }.into()
                 }
-                old => table.put(key, old, record),
-            }
+                old => outlasting(old, record),
+            });
         }
     }
 

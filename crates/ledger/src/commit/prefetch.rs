@@ -36,7 +36,7 @@ impl Execution<'_> {
         self.ids.expect(&counts);
         self.books.frames.reserve(inputs.frames.len());
         let requests = inputs.requests().map(|it| &it.request);
-        self.books.prefetch_keys(self.network, self.shard, requests);
+        self.books.prefetch_keys(self.network, self.shard, requests, true);
     }
 
     /// The legs on this shard that a message is about.
