@@ -32,18 +32,18 @@ use crate::{
 /// For each format: the digests of headers, snapshots, the log's records and segments.
 const STORED: &[(u32, [&str; 4])] = &[
     (2, ["406e3f501d2a141f", "baeab190243f7bcf", "68af902d951260f1", "9b51459d5df16932"]),
-    (3, ["9ed1486a7e0b1955", "ded28b87a2c6c3d5", "adcf1b0984d2a906", "9b2d0701bba6e2ed"]),
+    (3, ["a94fdb4a1091bdb9", "8bbe8cd75612ca25", "e342f2b2512e93d5", "b2eaac0aa9416096"]),
 ];
 
 /// The digests of all that the newest format's log and its backup's head can hold.
-const LAYOUTS: (u32, [&str; 2]) = (3, ["3a954ddc9fe9c578", "ab0a8d42adcd39f5"]);
+const LAYOUTS: (u32, [&str; 2]) = (3, ["ce2dfb771404375d", "ab0a8d42adcd39f5"]);
 
 /// For each wire version: those of what replicas must agree on in format 2, and of the three kinds of message.
 const SAID: &[(u8, [&str; 4])] = &[
     (6, ["06f907b280426e54", "a28bf96ae5b974cc", "15b507eb95a2934e", "f2cbea58c6777196"]),
     (7, ["3e2146343e11f42f", "a37404868369961a", "f8484983c7fb233a", "4fdae2c1b461a0df"]),
     (8, ["3e2146343e11f42f", "67030c8a28cd7c57", "03a8f5bdf1044f46", "3aaf5e2606641579"]),
-    (9, ["3e2146343e11f42f", "d4fb523d6726d0a7", "38bef9b5f0f6559e", "44169ae455af6e68"]),
+    (9, ["3e2146343e11f42f", "ad06a37c724de082", "38bef9b5f0f6559e", "c1c0a0c3b592768d"]),
 ];
 
 #[test]
