@@ -16,7 +16,11 @@
 **The first fix was too weak.** It let the destination count its own date up to two days beyond its booked date, which is the longest step that a block books in full.
 But a block that leaps further books almost nothing, so a source that was one day ahead still passed. The second hole was not known then.
 
-**Fix.** Both shards use the booked date of the block that they are executing. The source ends a try in which that has risen by over 5 s. So an arrival raises a booked date by 10 s at most.
-A source that comes back from an outage in the middle of a try now calls it off, and tries again after its rest.
+**The second was too strict.** It compared the two blocks' booked dates, with 5 s of slack. After an outage of over two days a booked date catches up at 60 times the clock, so it gained more than that in every try. Six of 60 seeds then never made their move.
 
-**Tests.** The last three of `ledger/tests/ledger/pauses.rs`.
+**Fix.** The source names the date that it will have booked in 5 s, and ends a try that goes beyond that. The destination declines unless it will book as much by itself in 10 s. Both count 60 times as much while they catch up.
+
+**The price.** No shard can tell a true leap from a wrong one. So while two shards catch up over 5 s apart, a cooperative cannot move to the one that is behind. After 30 days' outage that lasts 12 hours.
+The simulator expected such a move, since its rule for dates that disagree had the first hole too. It now excuses just that case.
+
+**Tests.** The last four of `ledger/tests/ledger/pauses.rs`.

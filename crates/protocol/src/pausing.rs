@@ -27,7 +27,7 @@ pub enum Pausing {
         attempt: Try,
         /// Those that are to move.
         cooperatives: Vec<CooperativeId>,
-        /// The source's [booked date](crate::booked).
+        /// The latest booked date that the source will hand over.
         booked_ms: u64,
     },
     /// A shard tells every other that it will send no more about them.

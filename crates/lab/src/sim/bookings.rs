@@ -8,6 +8,14 @@ const BELIEVED_MS: u64 = 2 * 86_400_000;
 /// The most that a block of a later date is booked beyond its parent.
 const CATCH_UP_MS: u64 = 601_000;
 
+/// What a shard books so many seconds after this block, if its clocks show `date_ms` now.
+pub fn soon_booked_ms(block: &Header, date_ms: u64, seconds: u64) -> u64 {
+    match date_ms.saturating_sub(block.booked_ms()) {
+        ..=BELIEVED_MS => block.booked_ms().max(date_ms) + 1_000 * seconds,
+        _ => block.booked_ms() + 60_000 * seconds,
+    }
+}
+
 /// What is wrong with a block's booked date, if anything. A cooperative that arrives in it has `brought` one along.
 pub fn check(parent: &Header, block: &Header, brought_ms: u64) -> Result<(), String> {
     let (before_ms, booked_ms) = (parent.booked_ms().max(brought_ms), block.booked_ms());

@@ -21,7 +21,7 @@
 //!   has been taken. So all shards record a transfer under one placement.
 //! - **Fenced.** No shard both answers a try and has a fence of its round. So any one shard's fence proves that the round's
 //!   move will never be executed, and the council can go on without a shard that is lost.
-//! - **Dated.** The booked date that is handed over is at most twice [`MOST_RISE_MS`] beyond one that the destination has booked itself.
+//! - **Dated.** No booked date is handed over that the destination would not book by itself within twice [`DATE_SLACK_MS`].
 //! - **One at a time.** No shard answers while it waits for an earlier move's cooperative.
 //!
 //! `protocol/tests/models/moves` checks these rules.
@@ -30,7 +30,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    Amendment, CooperativeId, Header, Message, Network, Pausing, Request, ShardId, Step, Try,
+    Amendment, CooperativeId, Header, Jump, Message, Network, Pausing, Request, ShardId, Step, Try,
     booked, wire::MoveReport,
 };
 
@@ -51,9 +51,9 @@ const MOST_PATIENCE_MS: u64 = 3_000;
 /// After a failure the source rests for so many times as long as it would have waited, so that the transfers catch up.
 const REST_FACTOR: u64 = 3;
 
-/// The destination's booked date must rise to the source's, for all of its cooperatives. It declines a try that would raise it by more,
-/// and the source ends one in which its own has risen by more.
-const MOST_RISE_MS: u64 = 5_000;
+/// The destination's booked date must rise to the source's, for all of its cooperatives. So the source names the date that it will book
+/// in this time, and ends a try that goes beyond that. The destination declines unless it will book as much in twice the time.
+const DATE_SLACK_MS: u64 = 5_000;
 
 /// Where a shard stands in moving cooperatives, its own or others'.
 #[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
@@ -77,7 +77,7 @@ struct Pause {
     attempt: Try,
     source: ShardId,
     cooperatives: Vec<CooperativeId>,
-    /// The source's booked date.
+    /// The latest booked date that the source will hand over.
     booked_ms: u64,
     stage: Stage,
     /// The shards that have told the source that they are quiet.
@@ -316,7 +316,7 @@ impl Execution<'_> {
         if pause.source == shard {
             let is_late = self.books.timers.witnessed_ms() >= self.books.added.pauses.deadline_ms;
             let commits = own_move.is_some_and(|it| self.books.may_commit(network, shard, it));
-            let has_risen = self.booked_ms(parent) > pause.booked_ms + MOST_RISE_MS;
+            let has_risen = self.booked_in(parent, 0) > pause.booked_ms;
             if is_fenced || pause.is_declined || has_risen || (is_late && !commits) {
                 return self.call_off(pause.attempt);
             }
@@ -338,7 +338,7 @@ impl Execution<'_> {
     }
 
     fn begin_try(&mut self, parent: &Header, amendment: &Amendment) {
-        let booked_ms = self.booked_ms(parent);
+        let booked_ms = self.booked_in(parent, DATE_SLACK_MS);
         let (now_ms, books) = (self.books.timers.elapsed_ms(), &mut self.books);
         let Some(attempt) = books.next_try((self.network, self.shard), amendment, now_ms) else {
             return;
@@ -373,13 +373,15 @@ impl Execution<'_> {
     /// Whether this shard is a destination, and its date is too far behind the source's.
     fn is_behind(&self, parent: &Header, pause: &Pause) -> bool {
         self.copies(pause).next().is_some()
-            && self.booked_ms(parent) + MOST_RISE_MS < pause.booked_ms
+            && self.booked_in(parent, 2 * DATE_SLACK_MS) < pause.booked_ms
     }
 
-    /// This block's booked date. Its own date may have leapt far beyond that.
-    fn booked_ms(&self, parent: &Header) -> u64 {
+    /// This block's booked date, and what that gains in so much time. The block's own date may have leapt far beyond both.
+    fn booked_in(&self, parent: &Header, time_ms: u64) -> u64 {
         let step_ms = SteadyClock::step_ms(self.now_ms.saturating_sub(parent.time_ms));
-        booked::after(self.now_ms, parent.booked_ms(), step_ms)
+        let booked_ms = booked::after(self.now_ms, parent.booked_ms(), step_ms);
+        let has_leapt = self.now_ms.saturating_sub(booked_ms) > Jump::LEAP_MS;
+        booked_ms + time_ms * if has_leapt { booked::CATCH_UP } else { 1 }
     }
 
     fn is_quiet(&self, pause: &Pause) -> bool {

@@ -375,3 +375,11 @@ fn a_source_whose_date_jumps_after_the_answers_hands_nothing_over() {
     assert_eq!(world.play("rewind 86400000 \n settle").are_paused(), [false; 3]);
     assert!(world.tip(ShardId(2)).header.booked_ms() < world.now_ms + 10_000);
 }
+
+#[test]
+fn shards_that_catch_up_side_by_side_after_a_long_outage_can_move_a_cooperative() {
+    let mut world = copied();
+    world.play("wait 2592000000 \n block 0 1 2 \n wait 2000 \n block 1").begin_pause();
+    world.play("wait 500").end_move().aftermath();
+    assert!(world.tip(ShardId(2)).header.booked_ms() < world.now_ms - 2_500_000_000);
+}

@@ -17,6 +17,7 @@ use tallyport_protocol::{
 use super::Council;
 use crate::sim::{
     PROMISE,
+    bookings::soon_booked_ms,
     clients::PAUSE,
     findings::RarePath,
     scenario::{Role, millis},
@@ -127,14 +128,14 @@ impl Council<'_> {
         self.note_enacted();
     }
 
-    /// Whether a wrong clock has left the source booked so far ahead that a destination may decline.
+    /// Whether a wrong clock or a long outage has left the source booked so far ahead that a destination may decline.
     fn do_dates_disagree(&self, network: &Network, moved: &[CooperativeId]) -> bool {
         let chains = &self.world.watch.lock().chains;
         moved.iter().filter_map(|&it| network.shard_of(it).zip(network.copy_of(it))).any(
             |(from, to)| {
                 let (source, destination) = (chains.tip(from), chains.tip(to.shard));
                 let date_ms = self.world.time.date_ms(self.world.scenario.auditor_host());
-                source.booked_ms() > destination.booked_ms().max(date_ms) + 4_000
+                soon_booked_ms(source, date_ms, 5) > soon_booked_ms(destination, date_ms, 9)
             },
         )
     }
