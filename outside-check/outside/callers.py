@@ -455,7 +455,10 @@ class Callers:
     async def life_of_a_long_number(self):
         await self.life_of_an_account(self.random.randrange(2**32, 2**64))
 
-    async def life_of_an_account(self, member=None):
+    async def life_of_a_suspect_account(self):
+        await self.life_of_an_account(changes=("block", "freeze", "block", "unfreeze"))
+
+    async def life_of_an_account(self, member=None, changes=("freeze", "unfreeze")):
         """Opens, freezes, unfreezes, empties and closes an account, while others pay it and draw
         on it."""
         cooperative = self.random.choice(self.cooperatives)
@@ -464,7 +467,7 @@ class Callers:
         self.changing.append(account)
         if await self.change(account, "open"):
             await self.send(self.body([self.member()], [account], 5000))
-            for change in ("freeze", "unfreeze"):
+            for change in changes:
                 await asyncio.sleep(self.random.uniform(0.5, 4))
                 await self.change(account, change)
             for _ in range(4):

@@ -80,7 +80,13 @@ LOOKUPS = (
 )  # of an id whose outcome the caller has seen
 TRESPASSES = ("unauthorized", "read_only_token", "foreign_account", "idempotency_key_undated")
 OF_FORMAT_1 = dict.fromkeys(("payer", "payee", "return_of", "return_reason")) | {"end_to_end": ""}
-STATUS_AFTER = {"open": "open", "freeze": "frozen", "unfreeze": "open", "close": "closed"}
+STATUS_AFTER = {
+    "open": "open",
+    "block": "blocked",
+    "freeze": "frozen",
+    "unfreeze": "open",
+    "close": "closed",
+}
 
 
 def less_true_name(entry):
@@ -781,7 +787,8 @@ class Judge:
                         f"{account} was closed with money in it, or has a later entry",
                         change.calls,
                     )
-                for entry in later if status == "frozen" else ():
+                stopped = {"frozen": ("debit", "credit"), "blocked": ("debit",)}.get(status, ())
+                for entry in (it for it in later if it["side"] in stopped):
                     grace = (
                         0
                         if entry["side"] == "debit"
@@ -795,7 +802,7 @@ class Judge:
                             19,
                             f"{account} took a {entry['side']} that was first sent "
                             f"{key.first_call - change.answers[0]['end']:.2f} s "
-                            "after its freeze",
+                            f"after it was {status}",
                             change.calls + key.calls,
                         )
 
@@ -830,8 +837,12 @@ class Judge:
                 true = {
                     "unknown_account": None,
                     "account_frozen": "frozen",
+                    "account_blocked": "blocked",
                     "account_closed": "closed",
                 }.get(reason, *list(statuses)[:1]) in statuses
+            if reason == "account_blocked":
+                self.figures["blocked debits"] += 1
+                true = true and any(leg["account"] == account for leg in key.outcome["debits"])
             if not true:
                 self.broken(
                     20, f"{key} was aborted as {reason}, which was not true of {account}", key.calls

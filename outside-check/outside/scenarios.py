@@ -594,6 +594,13 @@ SCENARIOS = {
         **RESERVED,
         **FORGETFUL,
     ),
+    "blocks": Scenario(
+        "Accounts are blocked for debits while they pay and are paid, and nodes and disks fail.",
+        each_shard(one_replica_at_a_time, ANY) + gateways(*ANY),
+        rate=100,
+        mix=PURPOSES | {"life_of_a_suspect_account": 15, "use_a_changing_account": 300},
+        shows=("blocked debits",),
+    ),
     "reserve-liars": Scenario(
         "The same races, while two replicas of each shard lie and cooperatives are suspended.",
         [suspend_in_turn, *gateways(*ANY)],

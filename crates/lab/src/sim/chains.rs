@@ -18,8 +18,8 @@ use tallyport_ledger::{
 };
 use tallyport_protocol::{
     Block, Change, CooperativeId, Decision, Digest, Fence, Header, Inputs, MAX_LIFETIME_MS,
-    Message, Network, Nonce, Outcome, PublicKey, QUORUM, Reason, ReplicaId, RequestKey, Series,
-    ShardId, Step, Verified, Vote, VoteKind, term,
+    Message, NetPosition, Network, Nonce, Outcome, PublicKey, QUORUM, Reason, ReplicaId,
+    RequestKey, Series, ShardId, Step, Verified, Vote, VoteKind, term,
 };
 
 use super::{
@@ -424,6 +424,12 @@ impl Chains {
     /// Whether an id had been decided by then, or never will be.
     pub fn was_settled_by(&self, key: RequestKey, then: Duration) -> bool {
         self.decisions.get(&key).map_or_else(|| self.is_forgotten(key), |&(_, at)| at < then)
+    }
+
+    /// A cooperative's position, with nothing held. It is empty while the cooperative is between two shards.
+    pub fn net_position(&self, id: CooperativeId) -> NetPosition {
+        let mut all = self.shards.iter().flat_map(|chain| chain.ledger.closing_positions());
+        all.find(|it| it.0 == id).map(|it| it.1).unwrap_or_default()
     }
 
     pub fn entry_count(&self, series: Series) -> u64 {

@@ -7,11 +7,12 @@
 //! It also nominates the scenario's successors, and seats each once that is ready, by choice just before a fault begins.
 //! It may [add a shard](super::growth), most often in the first amendment and as the newcomer's home.
 //! If the network has begun in format 2, it switches format 3 on at such a moment too, alone or together with a change of seat.
-//! `moving` has what it does if the scenario has movers.
+//! `moving` has what it does if the scenario has movers, and `agent` what its settlement agent does.
 //!
 //! With quorums, a motion must take effect on one shard within 10 s, and an amendment on all within 10 s more, with no further
 //! submission. `epochs` checks what the shards make of it.
 
+mod agent;
 mod moving;
 
 use std::{cell::RefCell, collections::BTreeMap, mem, ops::Range, sync::Arc, time::Duration};
@@ -46,6 +47,7 @@ pub struct Council<'a> {
     members: [SecretKey; MEMBERS],
     /// When each amendment was first seen executed.
     enacted: RefCell<Vec<Duration>>,
+    settlements: RefCell<agent::Settlements>,
 }
 
 impl<'a> Council<'a> {
@@ -54,7 +56,14 @@ impl<'a> Council<'a> {
         let rights = Rights { auditor: true, ..Rights::default() };
         let (socket, _) = world.wire.plug(host, Identity::Client(rights));
         let members = [(); MEMBERS].map(|()| SecretKey::generate(&mut rng));
-        Self { world, host, socket, members, enacted: RefCell::default() }
+        Self {
+            world,
+            host,
+            socket,
+            members,
+            enacted: RefCell::default(),
+            settlements: RefCell::default(),
+        }
     }
 
     /// Amends until the storm is over. It leaves nobody suspended, and every shard in the last epoch.
@@ -232,7 +241,8 @@ impl<'a> Council<'a> {
         let first = stated
             .chain(growth.map(|(_, addition)| addition))
             .chain([Change::Council(council), admission]);
-        first.chain(nominations).chain(keys).chain(copies).collect()
+        let agent = scenario.has_agent.then(|| Change::Agent { key: self.key() });
+        first.chain(agent).chain(nominations).chain(keys).chain(copies).collect()
     }
 
     fn draw(&self, rng: &mut ChaCha8Rng) -> Change {
