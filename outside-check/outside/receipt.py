@@ -98,6 +98,10 @@ class Reader:
 
     def purpose(self):
         """As the fields that a record's body has for it."""
+        if self.data[self.at : self.at + 1] == b"\x80":  # a payment with sealed names
+            self.take(1)
+            require(1 <= len(self.take(self.number(4))) <= 1200, "encoding")
+            return {}
         kind = self.choice(PURPOSES)
         fields = {} if kind == "payment" else {"purpose": kind}
         if kind in ("return", "accept", "reject", "expire"):

@@ -56,7 +56,7 @@ def proved(receipt: Receipt) -> Case:
     def legs(amounts: Mapping[str, int]) -> str:
         return " ".join(f"{account}={amount}" for account, amount in amounts.items())
 
-    action = vars(receipt.action)
+    action = {field: it for field, it in vars(receipt.action).items() if "_name" not in field}
     if isinstance(receipt.action, Transfer):
         action = action | {side: legs(action[side]) for side in ("debits", "credits")}
         action["purpose"] = stated(receipt.action.purpose)

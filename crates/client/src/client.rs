@@ -384,7 +384,7 @@ impl Client {
         let own = request.request.action.clone();
         match self.submit_as(request, is_admitted).await {
             Err(Error::IdReused(key)) => match self.lookup(key).await {
-                Err(Error::InFlight { action, .. }) if *action != own => {
+                Err(Error::InFlight { action, .. }) if !action.is_like(&own) => {
                     Err(Error::Unknown { key, too_old: false })
                 }
                 found => found,

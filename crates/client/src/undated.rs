@@ -180,7 +180,8 @@ impl Client {
         }
         let submitter = action.first_account().map_err(Error::from)?.cooperative;
         let (clock, until_ms) = (&self.shared.clock, date_ms + UndatedKey::MEMORY_MS + CALL_MS);
-        let tag = Once::hash(&Request::new(submitter, RequestId([0; 16]), 0, action.clone()));
+        let tag =
+            Once::hash(&Request::new(submitter, RequestId([0; 16]), 0, action.without_names()));
         let first = Once::new(OnceTable::Payments, key.once_key().name, tag, until_ms);
         let (began, mut once) = (clock.elapsed(), Once { line: LINE, ..first });
         let spent = || clock.elapsed().saturating_sub(began);
@@ -243,10 +244,10 @@ impl Client {
         let found = self.lookup_within(holder, patience.min(self.deadline)).await;
         let (is_same, is_retryable) = match &found {
             Ok(it) => (
-                it.request().action == *action,
+                it.request().action.is_like(action),
                 UndatedKey::is_retryable(it.request(), it.outcome()),
             ),
-            Err(Error::InFlight { action: its, .. }) => (**its == *action, false),
+            Err(Error::InFlight { action: its, .. }) => (its.is_like(action), false),
             // A record outlives its holder's receipt in a successor network, and beyond the retention.
             Err(Error::Unknown { too_old: true, .. }) => {
                 let found = self.once_record(holder.submitter, once.table, once.key()).await?;

@@ -17,7 +17,7 @@ use tallyport_protocol::{CooperativeId, Network, SecretKey, ShardId};
 use tokio::time::sleep;
 
 use crate::{
-    Error, Neighbours, Tenant, Tokens,
+    Error, NamesFolder, Neighbours, Tenant, Tokens,
     api::{BatchPlaces, Readiness, Register},
     dispatcher::{Dispatcher, MAX_OPEN, Parts, Record},
     knowledge::Knowledge,
@@ -39,6 +39,8 @@ pub struct Settings {
     pub cooperative: CooperativeId,
     /// That cooperative's key.
     pub key: SecretKey,
+    /// Its keys for the names in the payments that it gets.
+    pub names: NamesFolder,
     /// What it keeps.
     pub limits: Limits,
 }
@@ -73,6 +75,7 @@ pub struct Gateway {
     pub(crate) knowledge: Mutex<Remembered<Arc<Knowledge>>>,
     /// The folder of its stores.
     pub(crate) data: PathBuf,
+    pub(crate) names: NamesFolder,
     pub(crate) register: Register,
     pub(crate) webhook: Arc<Webhook>,
     pub(crate) metrics: Arc<Metrics>,
@@ -141,7 +144,8 @@ impl Gateway {
         press: Option<Press>,
         neighbours: Neighbours,
     ) -> Result<Self, Error> {
-        let (data, Settings { folder, cooperative, limits, .. }) = (settings.data(), settings);
+        let (data, Settings { folder, cooperative, limits, names, .. }) =
+            (settings.data(), settings);
         let tokens = Tokens::open(&folder)?;
         let (dispatcher, work) = Dispatcher::open(Parts {
             cooperative,
@@ -155,10 +159,11 @@ impl Gateway {
         let gateway = Self {
             knowledge: dispatcher.client.remembered().into(),
             register: Register::new(&dispatcher, &data.join("register")),
-            webhook: Webhook::new(&folder, dispatcher.client.clone(), cooperative),
+            webhook: Webhook::new(&folder, dispatcher.client.clone(), cooperative, names.clone()),
             threads: Threads::new(Some(dispatcher.clone()), press),
             dispatcher,
             data,
+            names,
             metrics,
             readiness,
             batch_places: BatchPlaces::default(),

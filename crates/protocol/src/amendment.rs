@@ -100,6 +100,12 @@ pub enum Change {
     Move { cooperative: CooperativeId } = 20,
     /// States one of a cooperative's caps, or with [`Cap::NONE`] lifts it. It needs format 3.
     Cap { cooperative: CooperativeId, cap: Cap, amount: Amount } = 21,
+    /// Lets a cooperative send [names](crate::SealedNames), and have them sealed to this key. Without a key it ends that. It needs format 3.
+    Names {
+        cooperative: CooperativeId,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        key: Option<PublicKey>,
+    } = 22,
 }
 
 impl Change {
@@ -116,6 +122,7 @@ impl Change {
             | (Nominate { seat: one, .. }, Nominate { seat: other, .. }) => one == other,
             (Keys { cooperative: one, .. }, Keys { cooperative: other, .. })
             | (Limits { cooperative: one, .. }, Limits { cooperative: other, .. })
+            | (Names { cooperative: one, .. }, Names { cooperative: other, .. })
             | (Copy { cooperative: one, .. }, Copy { cooperative: other, .. })
             | (Suspend { cooperative: one }, Reinstate { cooperative: other })
             | (Reinstate { cooperative: one }, Suspend { cooperative: other }) => one == other,

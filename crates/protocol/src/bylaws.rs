@@ -42,6 +42,8 @@ pub struct Membership {
     pub key_limits: [Option<u64>; 2],
     /// Its caps, by [index](Cap::index), where the council has stated them.
     pub caps: [Option<Amount>; 2],
+    /// The key to which names are sealed for it, if it has opted in to names.
+    pub names_key: Option<PublicKey>,
     /// Whether its accounts can neither pay, be paid nor change.
     pub is_suspended: bool,
     /// The shard to which it is being copied. Its limits count there too.
@@ -57,6 +59,7 @@ impl Membership {
             limits: Some(limits),
             key_limits: [None; 2],
             caps: [None; 2],
+            names_key: None,
             is_suspended: false,
             destination: None,
             highest: limits,
@@ -186,6 +189,8 @@ impl Bylaws {
                 }
                 self.of(cooperative)?.caps[cap.index()] = Some(amount);
             }
+            Change::Names { .. } if self.format < 3 => return Err("names need format 3".to_owned()),
+            Change::Names { cooperative, key } => self.of(cooperative)?.names_key = key,
             Change::Copy { cooperative, to } => {
                 holder(manifest, to.replica(0))?;
                 let home = manifest.cooperatives.get(cooperative.0 as usize).map(|it| it.shard);
@@ -208,14 +213,18 @@ impl Bylaws {
         Ok(&mut self.memberships[id.0 as usize])
     }
 
-    /// Every key that these and `manifest` list, in four lists. Few change their places from one epoch to the next.
-    fn keys<'a>(&'a self, manifest: &'a Manifest) -> [Vec<&'a PublicKey>; 4] {
+    /// Every key that these and `manifest` list, in five lists. Few change their places from one epoch to the next.
+    fn keys<'a>(&'a self, manifest: &'a Manifest) -> [Vec<&'a PublicKey>; 5] {
         let council = self.council.iter().flat_map(|council| &council.keys);
         [
             council.chain(&self.agent).chain([&manifest.auditor]).collect(),
             manifest.replicas.iter().chain(self.nominees.values()).map(|it| &it.key).collect(),
             manifest.cooperatives.iter().map(|cooperative| &cooperative.key).collect(),
             self.memberships.iter().filter_map(|membership| membership.recovery.as_ref()).collect(),
+            self.memberships
+                .iter()
+                .filter_map(|membership| membership.names_key.as_ref())
+                .collect(),
         ]
     }
 

@@ -24,8 +24,8 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
     BlockDecisions, BlockEntries, CooperativeId, Decision, Digest, Domain, Header, KeptFrame,
-    MAX_LIFETIME_MS, Memos, Network, PackedExtract, RequestKey, Roots, Series, ShardId,
-    SignedRequest, Transfer,
+    MAX_LIFETIME_MS, Memos, Network, PackedExtract, RequestKey, Roots, SealedNames, Series,
+    ShardId, SignedRequest, Transfer,
 };
 
 const BLOCKS: Domain = Domain::new("tallyport blocks");
@@ -177,8 +177,12 @@ impl<'a> Filed<'a> {
     /// About what the block adds to a segment. It decides the cuts, so it must not follow the encoding.
     pub fn estimated_bytes(&self) -> u64 {
         let request = |signed: &SignedRequest| {
-            let body =
-                |it: &Transfer| 8 * it.legs().count() + it.reference.len() + it.end_to_end.len();
+            let body = |it: &Transfer| {
+                8 * it.legs().count()
+                    + it.reference.len()
+                    + it.end_to_end.len()
+                    + SealedNames::len_of(&it.names)
+            };
             let once = signed.request.once.as_ref().map_or(0, |_| 64);
             signed.request.transfer().map_or(0, body) + once + 64 * signed.signatures.len()
         };
@@ -186,7 +190,9 @@ impl<'a> Filed<'a> {
         // A segment names an item by its decision, where the block has one.
         let frames = frames.sum::<usize>().saturating_sub(30 * self.requests.len());
         let movements = self.extracts.iter().map(|extract| 32 + 16 * extract.movements.len());
-        let memos = self.memos.values().map(|memo| memo.reference.len() + memo.end_to_end.len());
+        let memos = self.memos.values().map(|memo| {
+            memo.reference.len() + memo.end_to_end.len() + SealedNames::len_of(&memo.names)
+        });
         let items = self.requests.iter().map(request).chain(movements).chain(memos);
         (LEAST_BLOCK_BYTES + 48 * self.decisions.len() + frames + items.sum::<usize>()) as u64
     }

@@ -18,6 +18,10 @@ const FRAME: Domain = Domain::new("tallyport frame");
 
 /// One of a frame's requests.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+#[expect(
+    clippy::large_enum_variant,
+    reason = "nearly every item is whole, and a box would cost each an allocation"
+)]
 pub enum Item {
     /// The request itself.
     Whole(SignedRequest),

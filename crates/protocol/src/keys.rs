@@ -44,10 +44,13 @@ impl SecretKey {
 
     /// The X25519 secret that this key shares with `other`, unless that is not a proper key.
     pub(crate) fn agree(&self, other: &PublicKey) -> Option<[u8; 32]> {
-        // RFC 8032, section 5.1.5.
-        let scalar = *Sha512::digest(self.0.encode()).first_chunk().expect("it has 64 bytes");
         let other = ed25519_dalek::VerifyingKey::from_bytes(&other.0).ok()?;
-        (!other.is_weak()).then(|| other.to_montgomery().mul_clamped(scalar).to_bytes())
+        (!other.is_weak()).then(|| other.to_montgomery().mul_clamped(self.to_x25519()).to_bytes())
+    }
+
+    /// The same key for X25519. It is the scalar of RFC 8032, section 5.1.5, before clamping.
+    pub fn to_x25519(&self) -> [u8; 32] {
+        *Sha512::digest(self.0.encode()).first_chunk().expect("it has 64 bytes")
     }
 
     /// The text of a key file. Deliberately not `Display`.
@@ -81,6 +84,11 @@ impl FromStr for SecretKey {
 pub struct PublicKey(pub [u8; 32]);
 
 impl PublicKey {
+    /// The same key for X25519, unless it is no point.
+    pub fn to_x25519(&self) -> Option<[u8; 32]> {
+        Some(ed25519_dalek::VerifyingKey::from_bytes(&self.0).ok()?.to_montgomery().to_bytes())
+    }
+
     /// Whether it is a point of small order, for which anyone can sign.
     pub(crate) fn is_weak(&self) -> bool {
         ed25519_dalek::VerifyingKey::from_bytes(&self.0).is_ok_and(|key| key.is_weak())

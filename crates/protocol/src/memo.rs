@@ -4,10 +4,13 @@ use std::{io, ops::Deref, sync::Arc};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 
-use crate::{AccountId, Leg, MAX_REFERENCE_BYTES, Purpose, Side, Transfer, end_to_end};
+use crate::{
+    AccountId, Leg, MAX_REFERENCE_BYTES, NamedPurpose, Purpose, SealedNames, Side, Transfer,
+    end_to_end,
+};
 
 /// What a transfer is for.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Particulars {
     /// [`Transfer::reference`].
     pub reference: String,
@@ -15,9 +18,11 @@ pub struct Particulars {
     pub end_to_end: String,
     /// [`Transfer::purpose`].
     pub purpose: Purpose,
+    /// [`Transfer::names`].
+    pub names: Option<SealedNames>,
 }
 
-/// [`Particulars`] that many messages and entries share. It is encoded as they are, and is never longer than a request may have them.
+/// [`Particulars`] that many messages and entries share. It is never longer than a request may have them.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Memo(Option<Arc<Particulars>>);
 
@@ -31,9 +36,14 @@ impl Memo {
     }
 
     /// That of a well-formed transfer.
-    pub fn of(Transfer { reference, end_to_end, purpose, .. }: &Transfer) -> Self {
+    pub fn of(Transfer { reference, end_to_end, purpose, names, .. }: &Transfer) -> Self {
         let (reference, end_to_end) = (reference.clone(), end_to_end.clone());
-        Self::unchecked(Particulars { reference, end_to_end, purpose: *purpose })
+        Self::unchecked(Particulars {
+            reference,
+            end_to_end,
+            purpose: *purpose,
+            names: names.clone(),
+        })
     }
 
     /// That of a well-formed payment which has only a reference.
@@ -46,6 +56,11 @@ impl Memo {
         self.0.is_none()
     }
 
+    /// What it adds to the weight of a message, in legs.
+    pub fn weight(&self) -> u32 {
+        SealedNames::weight_of(&self.names)
+    }
+
     fn unchecked(particulars: Particulars) -> Self {
         let is_empty = particulars.reference.is_empty() && particulars.has_only_reference();
         Self((!is_empty).then(|| Arc::new(particulars)))
@@ -55,7 +70,7 @@ impl Memo {
 impl Particulars {
     /// Whether a request of version 1 could have them.
     pub fn has_only_reference(&self) -> bool {
-        self.end_to_end.is_empty() && self.purpose == Purpose::Payment
+        self.end_to_end.is_empty() && self.purpose == Purpose::Payment && self.names.is_none()
     }
 }
 
@@ -67,6 +82,7 @@ impl Deref for Memo {
             reference: String::new(),
             end_to_end: String::new(),
             purpose: Purpose::Payment,
+            names: None,
         };
         self.0.as_deref().unwrap_or(&EMPTY)
     }
@@ -74,7 +90,8 @@ impl Deref for Memo {
 
 impl BorshSerialize for Memo {
     fn serialize<W: io::Write>(&self, writer: &mut W) -> io::Result<()> {
-        Particulars::serialize(self, writer)
+        let Particulars { reference, end_to_end, purpose, names } = &**self;
+        (reference, end_to_end, NamedPurpose(*purpose, names.clone())).serialize(writer)
     }
 }
 
@@ -83,7 +100,9 @@ impl BorshDeserializeBounded for Memo {
         reader: &mut R,
         budget: &mut Budget,
     ) -> io::Result<Self> {
-        let memo = Self::new(Particulars::deserialize_bounded_alloc(reader, budget)?)?;
+        let (reference, end_to_end, NamedPurpose(purpose, names)) =
+            BorshDeserializeBounded::deserialize_bounded_alloc(reader, budget)?;
+        let memo = Self::new(Particulars { reference, end_to_end, purpose, names })?;
         budget.charge_array::<([usize; 2], Particulars)>(usize::from(!memo.is_empty()))?;
         Ok(memo)
     }

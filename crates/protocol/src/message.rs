@@ -127,10 +127,10 @@ impl Message {
     /// What it costs to carry, in legs.
     pub fn weight(&self) -> u32 {
         match self {
-            Self::Prepare { postings, .. } => 1 + postings.len() as u32,
+            Self::Prepare { postings, memo, .. } => 1 + postings.len() as u32 + memo.weight(),
             Self::Vote { .. } | Self::Commit(_) | Self::Abort(_) => 1,
             Self::Standing(vote) => 1 + vote.cover.weight(),
-            Self::Credit(credit) => 1 + credit.postings.len() as u32,
+            Self::Credit(credit) => 1 + credit.postings.len() as u32 + credit.memo.weight(),
             Self::Part(part) => 1 + (part.bytes.len() / Part::BYTES_PER_WEIGHT) as u32,
             Self::Pausing(step) => step.weight(),
             Self::Draw { signed, .. } => 1 + signed.weight(),

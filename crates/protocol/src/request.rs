@@ -7,8 +7,8 @@ use smallvec::SmallVec;
 
 use crate::{
     AccountId, Amount, CooperativeId, Digest, Domain, Few, MAX_RESERVATION_S, Network, Once,
-    Posting, Purpose, RequestId, RequestKey, ReturnEvidence, SecretKey, ShardId, Side, Signature,
-    end_to_end, returns::RETURN_WEIGHT,
+    Posting, Purpose, RequestId, RequestKey, ReturnEvidence, SealedNames, SecretKey, ShardId, Side,
+    Signature, end_to_end, returns::RETURN_WEIGHT,
 };
 
 const REQUEST: Domain = Domain::new("tallyport request");
@@ -47,6 +47,8 @@ pub struct Transfer {
     pub end_to_end: String,
     /// What kind of payment it is.
     pub purpose: Purpose,
+    /// Who pays whom, in a payment with one debit and one credit.
+    pub names: Option<SealedNames>,
 }
 
 impl Transfer {
@@ -81,6 +83,11 @@ impl Transfer {
         })
     }
 
+    /// Whether it is a payment from one account to one other.
+    pub fn can_have_names(&self) -> bool {
+        (self.purpose, self.debits.len(), self.credits.len()) == (Purpose::Payment, 1, 1)
+    }
+
     /// Checks all that can be checked without the ledger.
     pub fn check(&self) -> Result<(), Malformed> {
         match (self.purpose, self.debits.len(), self.credits.len()) {
@@ -92,6 +99,9 @@ impl Transfer {
             }
             (_, 1, 1) => {}
             _ => return Err(Malformed::NotTwoLegs),
+        }
+        if self.names.is_some() && !self.can_have_names() {
+            return Err(Malformed::Names);
         }
         if self.debits.len() + self.credits.len() > MAX_LEGS {
             return Err(Malformed::TooManyLegs);
@@ -194,6 +204,8 @@ pub enum Malformed {
         "an end-to-end id with 36 characters needs format 3, which the council has not switched on. Leave its hyphens out"
     )]
     EndToEndOff,
+    #[error("only a payment with one debit and one credit can have names, and only from format 3")]
+    Names,
     #[error("the amount for account {0} is zero")]
     ZeroAmount(AccountId),
     #[error("account {0} is named twice")]
@@ -248,13 +260,20 @@ impl Action {
     pub fn weight(&self) -> u32 {
         match self {
             Self::Transfer(Transfer {
-                debits, credits, reference, end_to_end, purpose, ..
+                debits,
+                credits,
+                reference,
+                end_to_end,
+                purpose,
+                names,
+                ..
             }) => {
                 // A preview may be malformed, and its weight must bound its size all the same.
                 let excess = reference.len().saturating_sub(MAX_REFERENCE_BYTES)
                     + end_to_end.len().saturating_sub(size_of::<char>() * end_to_end::MAX_CHARS);
                 let least = if purpose.as_return().is_some() { RETURN_WEIGHT } else { 0 };
                 (least.max(debits.len() + credits.len()) + excess) as u32
+                    + SealedNames::weight_of(names)
             }
             // Closing searches the undecided transfers for a pending credit.
             Self::Account(_, AccountChange::Close) => 256,
@@ -369,6 +388,7 @@ impl Request {
             return Err(Malformed::Lifetime);
         }
         self.transfer().map_or(Ok(()), Transfer::check)?;
+        // Format 2 can read this, and so takes it in a preview.
         if !network.has_format_3()
             && self.transfer().is_some_and(|it| end_to_end::is_long(&it.end_to_end))
         {
@@ -393,6 +413,7 @@ impl Request {
             _ if network.has_format_3() => Ok(()),
             _ if self.once.is_some() => Err(Malformed::OnceKeysOff),
             Action::Account(_, AccountChange::Block) => Err(Malformed::BlocksOff),
+            Action::Transfer(Transfer { names: Some(_), .. }) => Err(Malformed::Names),
             _ => Ok(()),
         }
     }

@@ -1,6 +1,6 @@
 //! A request has one encoding: that of the oldest version that can express it.
 //!
-//! Version 2 has member numbers of 64 bits, an end-to-end id and a purpose. A request that needs none of
+//! Version 2 has member numbers of 64 bits, an end-to-end id, and a purpose or sealed names. A request that needs none of
 //! them has the bytes that it had in format 1, and so the same digest, signatures and receipt.
 //! Version 3 is version 2 followed by a [once-key](crate::Once).
 
@@ -8,7 +8,9 @@ use std::io;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 
-use crate::{AccountId, Action, Amount, CooperativeId, Few, Leg, Purpose, Request, Transfer};
+use crate::{
+    AccountId, Action, Amount, CooperativeId, Few, Leg, NamedPurpose, Purpose, Request, Transfer,
+};
 
 const TRANSFER: u8 = 0;
 const ACCOUNT: u8 = 1;
@@ -50,11 +52,12 @@ impl Part for Transfer {
     fn is_wide(&self) -> bool {
         !self.end_to_end.is_empty()
             || self.purpose != Purpose::Payment
+            || self.names.is_some()
             || self.legs().any(|leg| leg.account.is_wide())
     }
 
     fn write(&self, is_wide: bool, out: &mut impl io::Write) -> io::Result<()> {
-        let Self { debits, credits, reference, full_vote, end_to_end, purpose } = self;
+        let Self { debits, credits, reference, full_vote, end_to_end, purpose, names } = self;
         for legs in [debits, credits] {
             (legs.len() as u32).serialize(out)?;
             for Leg { account, amount } in legs {
@@ -63,7 +66,11 @@ impl Part for Transfer {
             }
         }
         (reference, full_vote).serialize(out)?;
-        if is_wide { (end_to_end, purpose).serialize(out) } else { Ok(()) }
+        if is_wide {
+            (end_to_end, NamedPurpose(*purpose, names.clone())).serialize(out)
+        } else {
+            Ok(())
+        }
     }
 }
 
@@ -131,10 +138,10 @@ impl<R: io::Read> Reader<'_, R> {
             TRANSFER => {
                 let (debits, credits) = (self.legs()?, self.legs()?);
                 let (reference, full_vote) = self.value()?;
-                let (end_to_end, purpose) =
+                let (end_to_end, NamedPurpose(purpose, names)) =
                     if self.is_wide { self.value()? } else { Default::default() };
                 let transfer =
-                    Transfer { debits, credits, reference, full_vote, end_to_end, purpose };
+                    Transfer { debits, credits, reference, full_vote, end_to_end, purpose, names };
                 Ok(Action::Transfer(transfer))
             }
             ACCOUNT => Ok(Action::Account(self.account()?, self.value()?)),

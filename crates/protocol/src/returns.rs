@@ -16,7 +16,7 @@ use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 
 use crate::{
     Amount, CreditProof, Entry, Finality, Frame, Malformed, Network, Purpose, Request, Return,
-    ReturnReason, Side, SignatureBatch, Transfer,
+    ReturnReason, Side, SignatureBatch, Transfer, end_to_end,
 };
 
 /// A credit can be returned for so many days of its shard's elapsed time, and for up to one more.
@@ -81,9 +81,11 @@ impl ReturnEvidence {
         (self.0.finality.ancestors.len() * ANCESTOR_WEIGHT).saturating_sub(RETURN_WEIGHT) as u32
     }
 
-    /// Whether a block may have it. Programs of format 2 cannot decode more than the usual ancestors.
+    /// Whether a block may have it. Programs of format 2 cannot decode more than the usual ancestors, nor a later format's line.
     pub fn is_allowed_in(&self, network: &Network) -> bool {
-        self.excess_weight() == 0 || network.has_format_3()
+        let memo = &self.0.line.memo;
+        let is_later = memo.names.is_some() || end_to_end::is_long(&memo.end_to_end);
+        (self.excess_weight() == 0 && !is_later) || network.has_format_3()
     }
 
     /// Whether it is about the credit that `transfer` names and reverses, in an epoch that `network` has.

@@ -23,7 +23,7 @@ from ._replicas import (
     check_resumes,
     check_seating,
 )
-from ._tables import REPLICAS_PER_SHARD, U16, U32, U64, Hex, Table, listed, text, uint
+from ._tables import REPLICAS_PER_SHARD, U16, U32, U64, Hex, Table, listed, optional, text, uint
 from .errors import InvalidManifest
 from .requests import OnceTable
 
@@ -153,6 +153,22 @@ class _Cap(Table):
         return to
 
 
+class _Names(Table):
+    kind: Literal["names"]
+    cooperative: U32
+    key: Hex | None = None
+
+    def encode(self) -> bytes:
+        key = None if self.key is None else bytes.fromhex(self.key)
+        return uint(32, self.cooperative) + optional(key)
+
+    def apply(self, to: Directory) -> Directory:
+        if to.format < 3:
+            raise InvalidManifest("names need format 3")
+        member = replace(to.member(self.cooperative), names_key=self.key)
+        return to.with_member(self.cooperative, member)
+
+
 class _SwitchFormat(Table):
     kind: Literal["format"]
     format: U32
@@ -177,6 +193,7 @@ _Change = Annotated[
     | _ReplaceLimits
     | _KeyLimit
     | _Cap
+    | _Names
     | Rules
     | Timing
     | Move
@@ -213,6 +230,7 @@ _TAGS = {
     "copy": 19,
     "move": 20,
     "cap": 21,
+    "names": 22,
 }
 
 

@@ -140,6 +140,8 @@ def transfer(
     full_vote: object,
     end_to_end: object,
     purpose: object,
+    payer_name: object = "",
+    payee_name: object = "",
 ) -> Transfer:
     if purpose != Purpose():
         raise ValueError(must_be("purpose", "that of a payment", repr(purpose)))
@@ -149,6 +151,8 @@ def transfer(
         text("reference", reference),
         of_type("full_vote", full_vote, bool, "True or False"),
         text("end_to_end", end_to_end),
+        payer_name=text("payer_name", payer_name),
+        payee_name=text("payee_name", payee_name),
     )
 
 

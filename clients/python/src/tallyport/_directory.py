@@ -69,6 +69,7 @@ class Member:
     """The shard to which it is being copied."""
     earlier_shards: tuple[int, ...] = ()
     """Those of its earlier stays, oldest first."""
+    names_key: str | None = None
 
     def with_limits(self, limits: Limits) -> "Member":
         stated = limits.accounts, limits.records, limits.issued
@@ -124,6 +125,7 @@ class Directory:
         keys = [self.auditor, self.agent, *self.replica_keys, *self.nominees.values()]
         keys += self.council.keys if self.council else []
         keys += [key for member in self.members for key in (member.key, member.recovery)]
+        keys += [member.names_key for member in self.members]
         return [bytes.fromhex(key) for key in keys if key is not None]
 
     def check(self, vetted: frozenset[bytes] = frozenset()) -> None:

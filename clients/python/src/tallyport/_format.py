@@ -32,6 +32,8 @@ QUORUM = 5
 
 _MEMBER_BITS = {1: 32, 2: 64, 3: 64}
 """By the request's version."""
+_NAMED_PAYMENT = bytes([128])
+_MAX_NAMES_BYTES = 1200
 _FIRST_LINE = b"tallyport receipt 1\n"
 _CREDITS_FIRST_LINE = b"tallyport credit 1\n"
 _CHANGES: Sequence[Change] = get_args(Change)
@@ -66,6 +68,7 @@ class TransferAction:
     full_vote: bool
     end_to_end: str
     purpose: Purpose
+    has_names: bool = False
 
 
 @dataclass(frozen=True)
@@ -282,7 +285,7 @@ def _request(cursor: _Cursor) -> Request:
 def _oldest_version(action: TransferAction | AccountAction) -> int:
     if isinstance(action, AccountAction):
         accounts = [action.account]
-    elif action.end_to_end or action.purpose.kind != "payment":
+    elif action.end_to_end or action.has_names or action.purpose.kind != "payment":
         return 2
     else:
         accounts = [leg.account for leg in action.debits + action.credits]
@@ -296,8 +299,8 @@ def _action(cursor: _Cursor, version: int) -> TransferAction | AccountAction:
     reference, full_vote = cursor.text(), cursor.case([False, True])
     if version == 1:
         return TransferAction(debits, credits, reference, full_vote, "", Purpose())
-    end_to_end, purpose = cursor.text(), _purpose(cursor)
-    return TransferAction(debits, credits, reference, full_vote, end_to_end, purpose)
+    end_to_end, has_names, purpose = cursor.text(), _has_names(cursor), _purpose(cursor)
+    return TransferAction(debits, credits, reference, full_vote, end_to_end, purpose, has_names)
 
 
 def _once(cursor: _Cursor) -> Once:
@@ -313,7 +316,17 @@ def _once(cursor: _Cursor) -> Once:
     )
 
 
+def _has_names(cursor: _Cursor) -> bool:
+    """Whether the next purpose is that of a payment with sealed names."""
+    return cursor.file.startswith(_NAMED_PAYMENT, cursor.offset)
+
+
 def _purpose(cursor: _Cursor) -> Purpose:
+    if _has_names(cursor):
+        cursor.take(len(_NAMED_PAYMENT))
+        if not 1 <= len(cursor.take(cursor.uint(32))) <= _MAX_NAMES_BYTES:
+            raise InvalidReceipt("encoding", "its sealed names are empty or too long")
+        return Purpose()
     match kind := cursor.case(_KINDS):
         case "return":
             of, entry, reason = _name(cursor), cursor.uint(64), cursor.take(4).decode("latin-1")

@@ -94,6 +94,7 @@ def transfer(transfer: Transfer) -> dict[str, Any]:
     debits, credits = _legs(transfer.debits), _legs(transfer.credits)
     body: dict[str, Any] = {"debits": debits, "credits": credits, "reference": transfer.reference}
     options = {"full_vote": transfer.full_vote, "end_to_end": transfer.end_to_end}
+    options |= {"payer_name": transfer.payer_name, "payee_name": transfer.payee_name}
     return body | {name: value for name, value in options.items() if value}
 
 

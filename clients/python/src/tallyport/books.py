@@ -70,6 +70,11 @@ class Entry:
     return_reason: str | None = None
     booked_ms: int | None = None
     """The date at which it counts in a period. A gateway always gives it."""
+    payer_name: str = ""
+    """In a credit, what the payer's cooperative has called the payer, if anything."""
+    payee_name: str = ""
+    names_sealed: bool = False
+    """Whether it has names that the gateway cannot open."""
 
 
 @dataclass(frozen=True)

@@ -37,7 +37,16 @@ from .outcomes import (
 )
 from .periods import AccountList, DatedBalance, PeriodStatement, Positions
 from .receipt import Receipt
-from .requests import RETURN_REASON, AccountChange, Action, Change, Purpose, Transfer, flaw
+from .requests import (
+    RETURN_REASON,
+    AccountChange,
+    Action,
+    Change,
+    Purpose,
+    Transfer,
+    flaw,
+    flaw_of_names,
+)
 from .reservations import Notice, Reservation, Terms
 from .webhooks import WebhookStatus
 
@@ -122,6 +131,8 @@ class Client:
         reference: str | None = "",
         full_vote: bool = False,
         end_to_end: str | None = "",
+        payer_name: str | None = "",
+        payee_name: str | None = "",
     ) -> Outcome:
         """Moves money, and waits for the outcome. The first debit is the cooperative's own.
 
@@ -133,10 +144,15 @@ class Client:
         `end_to_end` is your own id for the payment: a UUID, or up to 35 characters. Both entries
         show it, and `find` finds them by it.
 
+        The names are sent only if both cooperatives have opted in, which the receipt's `has_names`
+        shows. A repeat has the outcome and the names of the copy that was decided.
+
         With `full_vote` every shard is asked first, even one that has said yes in advance. That is
         slower, and less likely to be left in flight by a shard's outage.
         """
-        transfer = _arguments.transfer(debits, credits, reference, full_vote, end_to_end, Purpose())
+        transfer = _arguments.transfer(
+            debits, credits, reference, full_vote, end_to_end, Purpose(), payer_name, payee_name
+        )
         body = _wire.transfer(transfer)
         return self._submission(transfer, idempotency_key).post("/v1/transfers", body)
 
@@ -501,6 +517,7 @@ class Client:
                 action.end_to_end,
                 action.purpose,
             )
+            or flaw_of_names(action)
         ):
             raise Refused(400, "invalid_request", why, "Correct it, and keep the key.", None)
         parts = self._http, self.network, Patience(self.timeout), action, id, headers

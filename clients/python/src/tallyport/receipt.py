@@ -75,6 +75,8 @@ class Receipt:
     """Its request's once-key, if it had one."""
     void: Void | None = None
     """Why its request did not get that key, if it did not."""
+    has_names: bool = False
+    """Whether its payment carries names, which only the payee's cooperative can open."""
 
     @property
     def committed(self) -> bool:
@@ -115,6 +117,7 @@ def verify_receipt(file: bytes, network: Network) -> Receipt:
         has_retired_signers=any(_has_retired_signer(proof, network) for proof in proofs),
         once=request.once,
         void=outcome.void,
+        has_names=isinstance(request.action, TransferAction) and request.action.has_names,
     )
 
 
@@ -148,6 +151,8 @@ def _check_request(request: Request, network: Network, epoch: int) -> None:
             raise InvalidReceipt("request", why)
         if len(action.end_to_end) > MAX_END_TO_END_CHARACTERS and network.format_in(epoch) < 3:
             raise InvalidReceipt("request", "its end-to-end id is too long for format 2")
+        if action.has_names and (network.format_in(epoch) < 3 or len(debits + credits) != 2):
+            raise InvalidReceipt("request", "it has names before format 3, or with over two legs")
         first = (action.credits if action.purpose.is_payees else action.debits)[0].account
     else:
         first = action.account

@@ -9,6 +9,7 @@ from uuid import UUID
 MAX_LEGS = 1_000
 MAX_REFERENCE_BYTES = 140
 MAX_END_TO_END_CHARACTERS = 35
+MAX_NAME_CHARACTERS = 140
 _UUID = r"[0-9a-fA-F]{8}(-[0-9a-fA-F]{4}){3}-[0-9a-fA-F]{12}"
 MAX_RESERVATION_S = 30 * 86_400
 RETURN_REASON = "[A-Z0-9]{4}"
@@ -76,6 +77,9 @@ class Transfer:
     end_to_end: str = ""
     """The payer's own id for the payment, which the payee gets unchanged."""
     purpose: Purpose = field(default_factory=Purpose)
+    payer_name: str = field(default="", compare=False)
+    """Only the payee's cooperative can read it. So no receipt shows it, and it is not compared."""
+    payee_name: str = field(default="", compare=False)
 
 
 @dataclass(frozen=True)
@@ -124,6 +128,18 @@ class Void:
 def is_end_to_end(text: str) -> bool:
     """Whether a transfer may have this end-to-end id. A UUID with its hyphens needs format 3."""
     return len(text) <= MAX_END_TO_END_CHARACTERS or re.fullmatch(_UUID, text) is not None
+
+
+def flaw_of_names(transfer: Transfer) -> str | None:
+    """Why no gateway takes a transfer with its names, if none does."""
+    longest = max(len(transfer.payer_name), len(transfer.payee_name))
+    if longest and (len(transfer.debits), len(transfer.credits)) != (1, 1):
+        return "only a payment with one debit and one credit can have names"
+    return (
+        f"a name has over {MAX_NAME_CHARACTERS} characters"
+        if longest > MAX_NAME_CHARACTERS
+        else None
+    )
 
 
 def flaw(

@@ -11,7 +11,7 @@
 
 use tallyport_protocol::{
     AccountId, Action, Amount, CooperativeId, Decision, Digest, EntryLink, ExtractLine, Few, Leg,
-    MAX_REFERENCE_BYTES, Memo, Movement, Network, Particulars, Parties, Purpose, Request,
+    MAX_REFERENCE_BYTES, Memo, Movement, NamedPurpose, Network, Particulars, Parties, Request,
     RequestKey, Side, SignedRequest, Transfer, end_to_end,
 };
 
@@ -129,7 +129,7 @@ fn write_sequel(out: &mut Writer, memo: &Memo, movements: &[(u32, Movement)]) {
     );
     payer.into_iter().chain(payee).for_each(|account| write_account(out, account));
     if has_more {
-        write_purpose(out, &memo.end_to_end, memo.purpose);
+        write_purpose(out, &memo.end_to_end, NamedPurpose(memo.purpose, memo.names.clone()));
     }
 }
 
@@ -137,19 +137,19 @@ fn read_sequel(reference: String, from: &mut Reader<'_>) -> Result<(Memo, Partie
     let flags: u8 = from.number()?;
     let mut party = |bit: u8| (flags & bit != 0).then(|| read_account(from)).transpose();
     let parties = Parties { payer: party(1)?, payee: party(2)? };
-    let (end_to_end, purpose) =
+    let (end_to_end, NamedPurpose(purpose, names)) =
         if flags & 4 == 0 { Default::default() } else { read_purpose(from)? };
-    let memo = Memo::new(Particulars { reference, end_to_end, purpose });
+    let memo = Memo::new(Particulars { reference, end_to_end, purpose, names });
     Ok((memo.map_err(|_| Flaw::Malformed)?, parties))
 }
 
 /// Writes what only a request of version 2 or later has.
-fn write_purpose(out: &mut Writer, end_to_end: &str, purpose: Purpose) {
+fn write_purpose(out: &mut Writer, end_to_end: &str, purpose: NamedPurpose) {
     out.bytes(end_to_end.as_bytes());
     out.value(&purpose);
 }
 
-fn read_purpose(from: &mut Reader<'_>) -> Result<(String, Purpose), Flaw> {
+fn read_purpose(from: &mut Reader<'_>) -> Result<(String, NamedPurpose), Flaw> {
     Ok((from.text(end_to_end::MAX_CHARS * char::MAX.len_utf8())?, from.value()?))
 }
 
@@ -165,6 +165,7 @@ fn write_request(out: &mut Writer, SignedRequest { request, signatures, .. }: &S
             full_vote,
             end_to_end,
             purpose,
+            names,
         }) => {
             for legs in [debits, credits] {
                 out.count(legs.len());
@@ -176,7 +177,7 @@ fn write_request(out: &mut Writer, SignedRequest { request, signatures, .. }: &S
             out.bytes(reference.as_bytes());
             out.value(full_vote);
             if request.version() > 1 {
-                write_purpose(out, end_to_end, *purpose);
+                write_purpose(out, end_to_end, NamedPurpose(*purpose, names.clone()));
             }
         }
         Action::Account(account, change) => {
@@ -199,9 +200,17 @@ fn read_request(key: RequestKey, from: &mut Reader<'_>) -> Result<SignedRequest,
         let (debits, credits, reference) =
             (from.list(leg)?, from.list(leg)?, from.text(MAX_REFERENCE_BYTES)?);
         let full_vote = from.value()?;
-        let (end_to_end, purpose) =
+        let (end_to_end, NamedPurpose(purpose, names)) =
             if version > 1 { read_purpose(from)? } else { Default::default() };
-        Action::Transfer(Transfer { debits, credits, reference, full_vote, end_to_end, purpose })
+        Action::Transfer(Transfer {
+            debits,
+            credits,
+            reference,
+            full_vote,
+            end_to_end,
+            purpose,
+            names,
+        })
     } else {
         Action::Account(read_account(from)?, from.value()?)
     };

@@ -9,7 +9,7 @@ use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Amount, BlockDecisions, Certificate, Certified, Finality,
     Header, Inputs, Keyring, Leg, Manifest, Network, Opening, QUORUM, REPLICAS, Request, RequestId,
-    Rules, ShardId, SignedRequest, Transfer, Verified, catalog::Filing,
+    Rules, SealedNames, ShardId, SignedRequest, Transfer, Verified, catalog::Filing,
 };
 
 pub const SHARD: ShardId = ShardId(0);
@@ -31,6 +31,8 @@ pub struct Books {
     pub blocks: Vec<(Filing, BlockDecisions)>,
     /// Whether new transfers ask every shard first.
     pub full_vote: bool,
+    /// Whether payments with one payee carry sealed names.
+    pub has_names: bool,
     pub keys: Keyring,
     rng: ChaCha8Rng,
 }
@@ -63,6 +65,7 @@ impl Books {
             now_ms: START_MS,
             blocks: Vec::new(),
             full_vote: false,
+            has_names: false,
             keys,
             rng: rng(),
         }
@@ -150,6 +153,10 @@ impl Books {
             end_to_end: if amount % 7 == 0 { "é".repeat(35) } else { String::new() },
             ..Default::default()
         };
+        let has_names = self.has_names && transfer.can_have_names();
+        let names =
+            SealedNames::new(vec![amount as u8; amount as usize % 1_200]).filter(|_| has_names);
+        let transfer = Transfer { names, ..transfer };
         self.sign(id_ms, payer, Action::Transfer(transfer))
     }
 

@@ -43,6 +43,19 @@ fn segments_give_back_their_blocks_and_rebuild_the_ledgers_catalog() {
 }
 
 #[test]
+fn a_segment_keeps_the_sealed_names_of_its_own_requests_and_of_other_shards_credits() {
+    let mut books = Books::new(16 << 10);
+    books.has_names = true;
+    books.fill(2, 8);
+    let proved = books.segment(1).prove(&books.network, &mut rng()).unwrap();
+    assert_eq!(proved.blocks, books.blocks_of(1));
+    let own = proved.blocks.iter().flat_map(|it| &it.requests);
+    let own = own.filter(|it| it.request.transfer().is_some_and(|it| it.names.is_some())).count();
+    let memos = proved.blocks.iter().flat_map(|it| it.entries.memos.values());
+    assert!(own > 0 && memos.filter(|it| it.names.is_some()).count() > own);
+}
+
+#[test]
 fn a_quiet_segment_ends_by_age_and_an_empty_one_never() {
     let mut books = Books::new(1 << 20);
     let request = books.transfer(books.now_ms, AccountId::new(0, 1), &[AccountId::new(2, 1)]);

@@ -28,10 +28,19 @@ pub fn key(folder: &NetworkFolder, name: &str) -> Result<PublicKey> {
     let file = path(folder).join(format!("{}-{name}.key", folder.network().epoch() + 1));
     durable::create_folder(&folder.council_path())
         .with_context(|| format!("cannot write {}", file.display()))?;
+    key_in(&file)
+}
+
+/// The same for a cooperative's key for names. That is made in its place, since the first box may come with the amendment.
+pub fn names_key(folder: &NetworkFolder, id: CooperativeId) -> Result<PublicKey> {
+    key_in(&folder.names_path(id).join(format!("{}.key", folder.network().epoch() + 1)))
+}
+
+fn key_in(file: &Path) -> Result<PublicKey> {
     if !file.exists() {
-        keep_key(&file, &SecretKey::generate(&mut rand::rng()), durable::create_if_missing)?;
+        keep_key(file, &SecretKey::generate(&mut rand::rng()), durable::create_if_missing)?;
     }
-    Ok(read_secret(&file, "the newcomer")?.public())
+    Ok(read_secret(file, "the newcomer")?.public())
 }
 
 /// The date for the next amendment, which is the present unless one has been kept.

@@ -230,6 +230,11 @@ impl NetworkFolder {
         self.cooperatives_at_hand().next().filter(|_| !self.path.join(AUDITOR_KEY).exists())
     }
 
+    /// Where a cooperative keeps its secret keys for the names in payments.
+    pub fn names_path(&self, id: CooperativeId) -> PathBuf {
+        cooperative_key(&self.path, id).with_extension("names")
+    }
+
     /// The cooperatives that have their keys here.
     pub fn cooperatives_at_hand(&self) -> impl Iterator<Item = CooperativeId> {
         let files = fs::read_dir(self.path.join(COOPERATIVES)).into_iter().flatten().flatten();

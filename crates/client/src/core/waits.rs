@@ -132,7 +132,8 @@ impl Waits {
     /// Home's block, and the shards for which some wait on this id still waits, if it has home's commit of this body.
     pub fn in_flight_to(&self, request: &Request) -> Option<(Header, Vec<ShardId>)> {
         self.on(request.key).find_map(|Wait { proofs, .. }| {
-            let (_, shards) = proofs.in_flight().filter(|(it, _)| it.action == request.action)?;
+            let (_, shards) =
+                proofs.in_flight().filter(|(it, _)| it.action.is_like(&request.action))?;
             Some((proofs.of_home()?.finality.header().clone(), shards))
         })
     }

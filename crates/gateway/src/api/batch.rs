@@ -92,6 +92,10 @@ struct KeyedTransfer {
     end_to_end: Option<String>,
     #[serde(default)]
     full_vote: bool,
+    #[schema(max_length = 140)]
+    payer_name: Option<String>,
+    #[schema(max_length = 140)]
+    payee_name: Option<String>,
 }
 
 /// What a line has before the fields of its call's body: the call's status and its headers.
@@ -175,10 +179,21 @@ fn take(places: &Arc<Semaphore>, count: usize, what: &str) -> Answer<OwnedSemaph
 }
 
 fn read(json: &RawValue) -> Answer<(IdempotencyKey, NewTransfer)> {
-    let KeyedTransfer { idempotency_key, debits, credits, reference, end_to_end, full_vote } =
-        parse(json.get().as_bytes())?;
+    let KeyedTransfer {
+        idempotency_key,
+        debits,
+        credits,
+        reference,
+        end_to_end,
+        full_vote,
+        payer_name,
+        payee_name,
+    } = parse(json.get().as_bytes())?;
     let key = IdempotencyKey::read(idempotency_key.as_deref())?;
-    Ok((key, NewTransfer { debits, credits, reference, end_to_end, full_vote }))
+    Ok((
+        key,
+        NewTransfer { debits, credits, reference, end_to_end, full_vote, payer_name, payee_name },
+    ))
 }
 
 /// Joins a heading and an answer's body, which is an object on one line, into one object.

@@ -7,6 +7,8 @@ use tallyport_protocol::{
 };
 use utoipa::{IntoParams, ToSchema};
 
+use crate::{Opened, PartyNames};
+
 /// Which fields an entry is shown with.
 #[derive(Clone, Copy, Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -62,6 +64,18 @@ pub struct Entry {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     pub booked_ms: Option<u64>,
+    /// In a credit, what the payer's cooperative has called the payer, if anything.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub payer_name: Option<String>,
+    /// The same for the payee. Nobody has checked it against the account.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub payee_name: Option<String>,
+    /// Present if the credit has names that this gateway cannot open.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    pub names_sealed: Option<bool>,
 }
 
 #[derive(Clone, Copy, Serialize, ToSchema)]
@@ -75,17 +89,18 @@ impl Fields {
     pub const ALL: Self = Self { names: true };
 
     /// The first line of a CSV file of entries.
-    pub fn heading(self) -> String {
+    pub fn heading(self, has_party_names: bool) -> String {
+        let parties = if has_party_names { ",payer_name,payee_name,names_sealed" } else { "" };
         let name = if self.names { ",name" } else { "" };
         format!(
             "cursor,account,side,amount,balance,transfer,submitter,reference,height,time_ms,\
-             payer,payee,end_to_end,return_of,return_reason{name}\n"
+             payer,payee,end_to_end,return_of,return_reason{name}{parties}\n"
         )
     }
 
-    /// A line of such a file that has only a balance at a cursor, with `kind` in place of a side.
+    /// A line of a file with this heading that has only a balance at a cursor, with `kind` in place of a side.
     pub fn balance_line(
-        self,
+        heading: &str,
         cursor: u64,
         account: Option<AccountId>,
         kind: &str,
@@ -93,11 +108,14 @@ impl Fields {
     ) -> String {
         let account = account.map(|it| it.to_string()).unwrap_or_default();
         let cells = format!("{cursor},{account},{kind},,{balance}");
-        let empty = self.heading().matches(',').count() - cells.matches(',').count();
+        let empty = heading.matches(',').count() - cells.matches(',').count();
         format!("{cells}{}\n", ",".repeat(empty))
     }
 
-    pub fn show(self, network: &Network, entry: protocol::Entry) -> Entry {
+    pub fn show(self, network: &Network, opened: Opened) -> Entry {
+        let (names_sealed, Opened { entry, names }) = (opened.is_sealed().then_some(true), opened);
+        let PartyNames { payer, payee } = names.unwrap_or_default();
+        let [payer_name, payee_name] = [payer, payee].map(|it| (!it.is_empty()).then_some(it));
         let party = |side| entry.other.filter(|_| entry.side == side);
         let returned = entry.memo.purpose.as_return();
         Entry {
@@ -121,6 +139,9 @@ impl Fields {
             end_to_end: entry.memo.end_to_end.clone(),
             return_of: returned.map(|it| it.of.id_at(entry.account.cooperative)),
             return_reason: returned.map(|it| it.reason),
+            payer_name,
+            payee_name,
+            names_sealed,
         }
     }
 }

@@ -185,6 +185,7 @@ impl Reader {
             entries.statements.consecutive(after, latest.min(after + BATCH_ENTRIES)).await
         };
         let batch = self.gateway.client().unless_resumed(network, read).await??;
+        let batch = self.gateway.names.open(network, batch).await;
         let event = |entry| {
             let entry = self.fields.show(network, entry);
             self.cursor = entry.cursor;

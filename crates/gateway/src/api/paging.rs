@@ -232,7 +232,13 @@ async fn show(
         opening_balance: balance(begun.map(|it| it.after)).await?,
         closing_balance: balance(ended.map(|it| it.until)).await?,
         is_final: ended.map(|it| it.is_over),
-        data: page.entries.into_iter().map(|entry| fields.show(network, entry)).collect(),
+        data: gateway
+            .names
+            .open(network, page.entries)
+            .await
+            .into_iter()
+            .map(|entry| fields.show(network, entry))
+            .collect(),
         has_more,
         next,
         next_page,

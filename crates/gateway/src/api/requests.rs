@@ -24,7 +24,7 @@ use super::{
     shapes::{AccountNumber, Change, File, Id, NewTransfer, Request, Status},
 };
 use crate::{
-    Gateway,
+    Gateway, PartyNames,
     dispatcher::{Accepted, Deadline, Record, Refusal, Stage},
 };
 
@@ -68,12 +68,19 @@ pub async fn create_transfer(
 pub async fn pay(
     gateway: &Gateway,
     key: IdempotencyKey,
-    transfer: NewTransfer,
+    mut body: NewTransfer,
     deadline: Deadline,
     seen: Option<u64>,
 ) -> Answer<Response> {
-    let transfer = Transfer::try_from(transfer)?;
+    let names = PartyNames::given(body.payer_name.take(), body.payee_name.take());
+    let mut transfer = Transfer::try_from(body)?;
     check_own(gateway, transfer.debits[0].account)?;
+    if let Some(names) = names {
+        names.check(&transfer).map_err(|why| Kind::InvalidRequest.because(why))?;
+        // A gateway that has just started may not have heard who has opted in.
+        Box::pin(gateway.dispatcher.catch_up(0, deadline)).await?;
+        transfer.names = names.seal(gateway.dispatcher.network(), &transfer);
+    }
     submit(gateway, key, Action::Transfer(transfer), deadline, seen).await
 }
 

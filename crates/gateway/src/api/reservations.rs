@@ -189,7 +189,9 @@ pub async fn create_reservation(
     Body(body): Body<NewReservation>,
 ) -> Answer<Response> {
     let NewReservation { debits, credits, expires_in_s, reference, end_to_end, full_vote } = body;
-    let payment = NewTransfer { debits, credits, reference, end_to_end, full_vote }.try_into()?;
+    let payment =
+        NewTransfer { debits, credits, reference, end_to_end, full_vote, ..NewTransfer::default() }
+            .try_into()?;
     let transfer = Transfer { purpose: Purpose::Reserve { seconds: expires_in_s }, ..payment };
     send(&gateway, key, transfer, wait.of_post(&gateway)?, seen).await
 }

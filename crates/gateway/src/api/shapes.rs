@@ -43,7 +43,7 @@ pub struct Leg {
 }
 
 /// Money to move. The debits and the credits add up to the same, and name no account twice.
-#[derive(Serialize, Deserialize, ToSchema)]
+#[derive(Default, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 #[schema(examples(json!({
     "debits": [{ "account": "1:7", "amount": 1250 }],
@@ -68,6 +68,13 @@ pub struct NewTransfer {
     /// sent in the first 1.5 s of the outage of a payee's shard stays in flight until that ends.
     #[serde(default)]
     pub full_vote: bool,
+    /// The payer's name, in a transfer with one debit and one credit. It is sent only if both cooperatives have opted in,
+    /// and only the payee's can read it. A repeat has the names of the copy that was decided.
+    #[schema(max_length = 140)]
+    pub payer_name: Option<String>,
+    /// The payee's name, likewise.
+    #[schema(max_length = 140)]
+    pub payee_name: Option<String>,
 }
 
 /// All that a co-payer signs.
@@ -176,6 +183,10 @@ pub struct Request {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     end_to_end: Option<String>,
+    /// Present if it carries its payer's or its payee's name.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    #[schema(nullable = false)]
+    names_sent: Option<bool>,
     /// What kind of transfer it is, such as `return`. An ordinary payment has none.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
@@ -323,6 +334,7 @@ impl Request {
             credits: transfer.map(|transfer| shown(&transfer.credits)),
             reference: transfer.map(|transfer| transfer.reference.clone()),
             end_to_end: transfer.and_then(end_to_end),
+            names_sent: transfer.and_then(|it| it.names.as_ref()).map(|_| true),
             purpose: purpose.map(Purpose::name),
             return_of: returned.map(|it| Id(it.of.id_at(record.request.key.submitter))),
             return_reason: returned.map(|it| it.reason),
@@ -396,17 +408,18 @@ fn shown(legs: &[protocol::Leg]) -> Vec<Leg> {
     legs.iter().map(show).collect()
 }
 
+/// Its names are left to be sealed.
 impl TryFrom<NewTransfer> for protocol::Transfer {
     type Error = protocol::Malformed;
 
     fn try_from(
-        NewTransfer { debits, credits, reference, end_to_end, full_vote }: NewTransfer,
+        NewTransfer { debits, credits, reference, end_to_end, full_vote, .. }: NewTransfer,
     ) -> Result<Self, Self::Error> {
         let take = |leg: Leg| protocol::Leg { account: leg.account.0, amount: Amount(leg.amount) };
         let [debits, credits] = [debits, credits].map(|legs| legs.into_iter().map(take).collect());
         let [reference, end_to_end] = [reference, end_to_end].map(Option::unwrap_or_default);
         let transfer =
-            Self { debits, credits, reference, full_vote, end_to_end, purpose: Purpose::Payment };
+            Self { debits, credits, reference, full_vote, end_to_end, ..Self::default() };
         transfer.check().map(|()| transfer)
     }
 }

@@ -47,8 +47,14 @@ pub async fn sign_proposal(
     let Proposal { id: Id(id), expires_ms, debits, credits, reference, end_to_end, full_vote } =
         proposal;
     let reference = Some(reference);
-    let transfer =
-        Transfer::try_from(NewTransfer { debits, credits, reference, end_to_end, full_vote })?;
+    let transfer = Transfer::try_from(NewTransfer {
+        debits,
+        credits,
+        reference,
+        end_to_end,
+        full_vote,
+        ..NewTransfer::default()
+    })?;
     let (dispatcher, submitter) = (&gateway.dispatcher, transfer.debits[0].account.cooperative);
     let request = Request::new(submitter, id, 0, Action::Transfer(transfer));
     let request = Request { expires_ms, ..request };

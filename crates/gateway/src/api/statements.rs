@@ -17,7 +17,7 @@ use axum::{
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use tallyport_client::{Selection, Walk, check_opened};
-use tallyport_protocol::{self as protocol, AccountId, Network};
+use tallyport_protocol::{AccountId, Network};
 use tokio::time::sleep;
 use utoipa::IntoParams;
 
@@ -32,7 +32,7 @@ use super::{
     shapes::AccountNumber,
     spreadsheet,
 };
-use crate::{Gateway, knowledge::Knowledge};
+use crate::{Gateway, NameKeys, Opened, knowledge::Knowledge};
 
 /// The last line of a file that cannot be finished, for a reader that ignores its length. Its quote is
 /// never closed, and it is shorter than any entry's line.
@@ -60,11 +60,23 @@ pub struct Period {
     pub balances: bool,
 }
 
+/// It is the last parameter, since generated clients may take them by position.
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Columns {
+    /// Whether the file also has the columns `payer_name`, `payee_name` and `names_sealed`.
+    #[serde(default)]
+    #[param(required = false)]
+    party_names: bool,
+}
+
 /// What a file is made of. Each reading of it gives the same bytes.
 #[derive(Clone)]
 struct Contents {
     known: Arc<Knowledge>,
     fields: Fields,
+    /// The keys for its names, if it has those columns.
+    keys: Option<NameKeys>,
     member: Option<u64>,
     /// The lines before the entries.
     head: String,
@@ -81,7 +93,7 @@ struct Contents {
 /// be finished, the connection is broken before its `Content-Length` has come.
 #[utoipa::path(
     get, path = "/v1/accounts/{account}/statement.csv", tag = "entries",
-    params(("account" = AccountNumber, Path), Period, Seen, Fields),
+    params(("account" = AccountNumber, Path), Period, Seen, Fields, Columns),
     responses((status = 200, body = String, content_type = "text/csv", description = "An entry a line.")),
 )]
 pub async fn export_statement(
@@ -89,25 +101,27 @@ pub async fn export_statement(
     Path(AccountNumber(account)): Path<AccountNumber>,
     Query(period): Query<Period>,
     Query(fields): Query<Fields>,
+    Query(columns): Query<Columns>,
     _: Fresh,
 ) -> Answer<Response> {
-    export(gateway.0, Some(account), period, fields).await
+    export(gateway.0, Some(account), period, fields, columns).await
 }
 
 /// Export the cooperative's statement
 ///
 /// It is written like an account's.
 #[utoipa::path(
-    get, path = "/v1/statement.csv", tag = "entries", params(Period, Seen, Fields),
+    get, path = "/v1/statement.csv", tag = "entries", params(Period, Seen, Fields, Columns),
     responses((status = 200, body = String, content_type = "text/csv", description = "An entry a line.")),
 )]
 pub async fn export_cooperative_statement(
     gateway: Shared,
     Query(period): Query<Period>,
     Query(fields): Query<Fields>,
+    Query(columns): Query<Columns>,
     _: Fresh,
 ) -> Answer<Response> {
-    export(gateway.0, None, period, fields).await
+    export(gateway.0, None, period, fields, columns).await
 }
 
 /// An account's balance at a cursor, or else the cooperative's total.
@@ -126,8 +140,10 @@ async fn export(
     account: Option<AccountId>,
     period: Period,
     fields: Fields,
+    Columns { party_names }: Columns,
 ) -> Answer<Response> {
-    let contents = Contents::find(&gateway, account, period, fields).await?;
+    let keys = if party_names { Some(gateway.names.keys().await) } else { None };
+    let contents = Contents::find(&gateway, account, period, fields, keys).await?;
     let measure = async |length, lines: Vec<u8>| Ok(length + lines.len());
     let length = contents.clone().lines(gateway.clone()).try_fold(0, measure).await?;
     let file = contents.lines(gateway).flat_map(|lines| match lines {
@@ -148,10 +164,12 @@ impl Contents {
         account: Option<AccountId>,
         period: Period,
         fields: Fields,
+        keys: Option<NameKeys>,
     ) -> Answer<Self> {
         let (balances, statements) = (period.balances, &gateway.known().entries.statements);
         let Selection { member, after, dates_ms, .. } = select(gateway, account, period).await?;
-        let (mut head, mut foot) = (fields.heading(), String::new());
+        let heading = fields.heading(keys.is_some());
+        let (mut head, mut foot) = (heading.clone(), String::new());
         let stretches = if balances {
             let period = statements.period(&dates_ms).await?;
             let cursors = after.clamp(period.after, period.until)..period.until;
@@ -160,8 +178,13 @@ impl Contents {
                 [(&mut head, cursors.start, "opening"), (&mut foot, cursors.end, closing)]
             {
                 let balance = balance_at(gateway, account, cursor).await?;
-                *lines +=
-                    &fields.balance_line(cursor_at(gateway, cursor).await?, account, kind, balance);
+                *lines += &Fields::balance_line(
+                    &heading,
+                    cursor_at(gateway, cursor).await?,
+                    account,
+                    kind,
+                    balance,
+                );
             }
             vec![cursors]
         } else {
@@ -171,16 +194,17 @@ impl Contents {
             }
             statements.stretches(after, &dates_ms).await?
         };
-        Ok(Self { known: gateway.known(), fields, member, head, stretches, foot })
+        Ok(Self { known: gateway.known(), fields, keys, member, head, stretches, foot })
     }
 
     /// The file, some thousands of lines at a time.
     fn lines(self, gateway: Arc<Gateway>) -> impl Stream<Item = Answer<Vec<u8>>> {
-        let Self { known, fields, member, head, stretches, foot } = self;
+        let Self { known, fields, keys, member, head, stretches, foot } = self;
         let entries = stream::iter(stretches).flat_map(move |cursors| {
-            let (gateway, known) = (gateway.clone(), known.clone());
+            let (gateway, known, keys) = (gateway.clone(), known.clone(), keys.clone());
             stream::try_unfold(None, move |walk: Option<Walk>| {
                 let (gateway, known, cursors) = (gateway.clone(), known.clone(), cursors.clone());
+                let keys = keys.clone();
                 async move {
                     let (network, statements) = (&known.network, &known.entries.statements);
                     let read = async {
@@ -188,7 +212,9 @@ impl Contents {
                             Some(walk) => walk,
                             None => statements.walk(member, cursors).await?,
                         };
-                        let lines = to_csv(network, statements.next(&mut walk).await?, fields)?;
+                        let entries = statements.next(&mut walk).await?;
+                        let entries = keys.clone().unwrap_or_default().open(network, entries).await;
+                        let lines = to_csv(network, entries, fields, keys.is_some())?;
                         Ok((!lines.is_empty()).then_some((lines, Some(walk))))
                     };
                     gateway.client().unless_resumed(network, read).await?
@@ -217,12 +243,22 @@ pub async fn select(
     })
 }
 
-fn to_csv(network: &Network, entries: Vec<protocol::Entry>, fields: Fields) -> Answer<Vec<u8>> {
+fn to_csv(
+    network: &Network,
+    entries: Vec<Opened>,
+    fields: Fields,
+    has_party_names: bool,
+) -> Answer<Vec<u8>> {
     spreadsheet::lines(entries.into_iter().map(|entry| {
         let mut entry = fields.show(network, entry);
         entry.booked_ms = None;
         entry.reference = spreadsheet::as_text(&entry.reference);
         entry.end_to_end = spreadsheet::as_text(&entry.end_to_end);
+        for name in [&mut entry.payer_name, &mut entry.payee_name] {
+            *name =
+                has_party_names.then(|| spreadsheet::as_text(name.as_deref().unwrap_or_default()));
+        }
+        entry.names_sealed = has_party_names.then_some(entry.names_sealed.is_some());
         entry
     }))
 }

@@ -308,7 +308,7 @@ impl Dispatcher {
                 None => self.admit(&key, &request, deadline).await?,
             };
             self.await_history(&case, deadline).await?;
-            let record = if case.record.get().request.action == request.action {
+            let record = if case.record.get().request.action.is_like(&request.action) {
                 self.show(&case, deadline, seen).await?
             } else {
                 // This body may have been decided through another gateway, so only the ledger can refuse it.
@@ -326,7 +326,7 @@ impl Dispatcher {
         match record.stage {
             // The id was never used, or nobody can say by which body.
             Stage::TooLate | Stage::Forgotten => Arc::make_mut(&mut record).request = request,
-            _ if record.request.action == request.action => {}
+            _ if record.request.action.is_like(&request.action) => {}
             _ => return Err(Refusal::KeyReused(key.id())),
         }
         if record.key != key {
@@ -560,7 +560,9 @@ impl Dispatcher {
         match self.client.lookup_within(request.key, self.left_until(ends)).await {
             Ok(found) => Ok(Some(Case::new(Record::decided(key.clone(), found)))),
             // Home's commit is enough, while another shard's proof is still to come.
-            Err(client::Error::InFlight { action, .. }) if *action == request.action => Ok(None),
+            Err(client::Error::InFlight { action, .. }) if action.is_like(&request.action) => {
+                Ok(None)
+            }
             Err(_) if has_paid => Err(client::Error::Unavailable(self.shard()).into()),
             Err(_) => Err(refusal),
         }

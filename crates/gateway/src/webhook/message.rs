@@ -1,4 +1,4 @@
-//! What is posted. Certified data decides all of it, so every gateway makes the same event of an entry.
+//! What is posted. Certified data decides all of it but whether names could be opened, so every gateway makes the same event of an entry.
 
 use std::ops::Range;
 
@@ -8,7 +8,10 @@ use serde::Serialize;
 use tallyport_protocol::{self as protocol, Network, Series, encode};
 
 use super::Stream;
-use crate::api::{Entry, Fields, Notice};
+use crate::{
+    Opened,
+    api::{Entry, Fields, Notice},
+};
 
 /// More than a batch has beside its events.
 const ENVELOPE_BYTES: usize = 200;
@@ -39,7 +42,7 @@ enum Data {
 
 impl Message {
     /// Of one entry or notice.
-    pub fn single(network: &Network, stream: Stream, entry: &protocol::Entry) -> Self {
+    pub fn single(network: &Network, stream: Stream, entry: &Opened) -> Self {
         Self::of(Event::new(network, stream, entry.clone()))
     }
 
@@ -47,7 +50,7 @@ impl Message {
     pub fn batch<'a>(
         network: &Network,
         stream: Stream,
-        entries: impl Iterator<Item = &'a protocol::Entry>,
+        entries: impl Iterator<Item = &'a Opened>,
         max_bytes: usize,
     ) -> Self {
         let (mut events, mut bytes) = (Vec::new(), ENVELOPE_BYTES);
@@ -78,7 +81,8 @@ impl Message {
 }
 
 impl Event {
-    fn new(network: &Network, stream: Stream, entry: protocol::Entry) -> Self {
+    fn new(network: &Network, stream: Stream, opened: Opened) -> Self {
+        let entry = &opened.entry;
         let own = entry.account.cooperative;
         // A resume gives numbers out again. The transfer tells the new entry from the one that was undone.
         let identity = (network.id(), stream.of(own), entry.number, entry.key, entry.height);
@@ -89,9 +93,10 @@ impl Event {
             r#type: stream.event_type(),
             timestamp: format!("{:.3}", time.unwrap_or(Timestamp::MAX)),
             data: match stream {
-                Stream::Entries => Data::Entry(Fields::ALL.show(network, entry)),
+                Stream::Entries => Data::Entry(Fields::ALL.show(network, opened)),
                 Stream::Notices => {
-                    let notice = protocol::Notice::of(entry).expect("it was certified as a notice");
+                    let notice =
+                        protocol::Notice::of(opened.entry).expect("it was certified as a notice");
                     Data::Notice(Notice::new(network, own, &notice))
                 }
             },

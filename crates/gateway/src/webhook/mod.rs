@@ -41,6 +41,7 @@ pub use self::{
     endpoint::{Endpoint, Start},
     secrets::Secrets,
 };
+use crate::NamesFolder;
 use crate::threads::Threads;
 
 /// The pause after a first failure. It doubles with each further one.
@@ -75,6 +76,7 @@ pub(crate) struct Webhook {
     folder: PathBuf,
     client: Client,
     cooperative: CooperativeId,
+    names: NamesFolder,
     setup: watch::Sender<Option<Setup>>,
     started: Once,
     standings: [Mutex<Standing>; 2],
@@ -114,10 +116,15 @@ impl Standing {
 }
 
 impl Webhook {
-    pub fn new(folder: &Path, client: Client, cooperative: CooperativeId) -> Arc<Self> {
+    pub fn new(
+        folder: &Path,
+        client: Client,
+        cooperative: CooperativeId,
+        names: NamesFolder,
+    ) -> Arc<Self> {
         let (folder, setup) = (folder.to_owned(), watch::Sender::new(None));
         let (started, standings) = (Once::new(), Default::default());
-        Arc::new(Self { folder, client, cooperative, setup, started, standings })
+        Arc::new(Self { folder, client, cooperative, names, setup, started, standings })
     }
 
     /// Reads the operator's files, and acts on any change.
@@ -204,7 +211,8 @@ impl Webhook {
         if first.entries.is_empty() && standing.lock().error.is_some() {
             self.client.pulse_of(self.cooperative).await?;
         }
-        unsent.extend(first.entries);
+        let open = |entries| self.names.open(network, entries);
+        unsent.extend(open(first.entries).await);
         let mut sizing = Sizing::default();
         let mut delivered = self.client.statements(series, ())?.cursor(after).await?;
         loop {
@@ -214,21 +222,21 @@ impl Webhook {
                     (delivered, None, None);
             }
             if unsent.is_empty() {
-                unsent.extend(feed.next().await?.entries);
+                unsent.extend(open(feed.next().await?.entries).await);
             }
             // A feed brings one block at a time, and more may have come during the last delivery.
             while unsent.len() < most
                 && let Some(Ok(statement)) = feed.next().now_or_never()
             {
-                unsent.extend(statement.entries);
+                unsent.extend(open(statement.entries).await);
             }
-            standing.lock().waiting_since_ms = Some(unsent[0].time_ms);
+            standing.lock().waiting_since_ms = Some(unsent[0].entry.time_ms);
             let make = |max_bytes| match endpoint.batch {
                 Some(most) => Message::batch(network, stream, unsent.iter().take(most), max_bytes),
                 None => Message::single(network, stream, &unsent[0]),
             };
             let taken = self.deliver(stream, receiver, &mut sizing, make).await;
-            let Entry { number, height, .. } = unsent[taken - 1];
+            let Entry { number, height, .. } = unsent[taken - 1].entry;
             unsent.drain(..taken);
             cursor.move_to(number, network.epoch());
             delivered = cursor_of(network, self.cooperative, number, height);

@@ -31,7 +31,7 @@ pub(crate) struct Promise {
 impl Promise {
     /// What it costs to keep, in legs.
     pub fn weight(&self) -> u32 {
-        1 + self.postings.len() as u32
+        1 + self.postings.len() as u32 + self.memo.weight()
     }
 }
 

@@ -22,8 +22,8 @@ use std::mem;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{
-    Batch, CooperativeId, Leg, MAX_LEGS, Message, Network, Rules, ShardId, Short, SignedRequest,
-    Transfer,
+    Batch, CooperativeId, Leg, MAX_LEGS, Message, Network, Rules, SealedNames, ShardId, Short,
+    SignedRequest, Transfer,
 };
 
 use super::Execution;
@@ -93,7 +93,7 @@ pub(crate) fn demands(
 ) -> Short<(ShardId, u32), 4> {
     let mut demands = Short::<(ShardId, u32), 4>::default();
     let transfer = signed.request.transfer().filter(|_| !signed.request.has_expired(time_ms));
-    let Some(Transfer { debits, credits, purpose, .. }) = transfer else { return demands };
+    let Some(Transfer { debits, credits, purpose, names, .. }) = transfer else { return demands };
     // The payer of a reservation is only prepared, as a payee is.
     let sides: [&[Leg]; 2] =
         if purpose.answered_reservation().is_some() { [&[], debits] } else { [debits, credits] };
@@ -111,7 +111,7 @@ pub(crate) fn demands(
     for shard in credited {
         match demands.iter().position(|&(other, _)| other == shard) {
             Some(at) => demands[at].1 += u32::from(at >= draws),
-            None => demands.push((shard, 2)),
+            None => demands.push((shard, 2 + SealedNames::weight_of(names))),
         }
     }
     demands

@@ -4,7 +4,7 @@ use serde_json::{Value, json};
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Change, CooperativeId, Lasting, Network, Once, OnceName,
     OnceTable::{self, Payments, Payrolls},
-    Outcome, Reason, RequestId, ShardId, Void, encode,
+    Outcome, PublicKey, Reason, Request, RequestId, SealedNames, SecretKey, ShardId, Void, encode,
 };
 
 use crate::{
@@ -12,7 +12,7 @@ use crate::{
     amendments::{admit, chartered, passed, with},
     assert_is_current,
     forged::spliced,
-    mint::{Mint, crossing, local, named, request},
+    mint::{Mint, crossing, local, named, request, transfer},
     receipts, verify,
 };
 
@@ -54,11 +54,18 @@ fn limit(cooperative: u32, table: OnceTable, keys: u64) -> Change {
     Change::KeyLimit { cooperative: CooperativeId(cooperative), table, keys }
 }
 
+fn names(cooperative: u32, key: Option<PublicKey>) -> Change {
+    Change::Names { cooperative: CooperativeId(cooperative), key }
+}
+
 /// Each would admit cooperative 4 to shard 2, but for another change that has this flaw. Cooperatives 0 and 3 share shard 0.
-fn void_amendments(before: &Network) -> [(&'static str, String); 4] {
+fn void_amendments(before: &Network) -> [(&'static str, String); 7] {
     let void = |more: &[Change]| with(before, &[passed(before, [&[admit(2)], more].concat())]);
     [
         ("needs format 3", void(&[limit(0, Payments, 5)])),
+        ("names need format 3", void(&[names(0, None), SWITCH])),
+        ("anyone can sign with", void(&[SWITCH, names(0, Some(PublicKey([0; 32])))])),
+        ("listed twice", void(&[SWITCH, names(0, Some(before.manifest().auditor))])),
         ("there is no cooperative 5", void(&[SWITCH, limit(5, Payments, 5)])),
         ("once-keys of payments", void(&[SWITCH, limit(0, Payments, 22_500_001)])),
         ("once-keys of payrolls", void(&[SWITCH, limit(4, Payrolls, 6_250_001)])),
@@ -67,8 +74,14 @@ fn void_amendments(before: &Network) -> [(&'static str, String); 4] {
 
 fn generate() -> Value {
     let before = chartered(&Mint::new(1));
-    let changes =
-        vec![admit(2), limit(0, Payments, 22_500_000), SWITCH, limit(4, Payrolls, 6_250_000)];
+    let changes = vec![
+        admit(2),
+        limit(0, Payments, 22_500_000),
+        SWITCH,
+        limit(4, Payrolls, 6_250_000),
+        names(1, Some("c7".repeat(32).parse::<SecretKey>().unwrap().public())),
+        names(2, None),
+    ];
     let network = before.network.amended(passed(&before.network, changes).into()).unwrap();
     let mint = Mint { network, keyring: before.keyring.clone() }.executed();
     let manifest = |name: String, toml: String, shards: &[u16]| json!({ "name": name, "toml": toml, "network_id": mint.network.id(), "epoch": 1, "shards": shards });
@@ -86,6 +99,18 @@ fn generate() -> Value {
     cases.valid("every part of a once-key", &mint.commit(named("x").with_once(FULLEST)));
     let uuid = || named("3f2b8c1e-9D4A-4e6b-8a57-0c1d2e3f4a5b");
     cases.valid("an end-to-end id that is a UUID", &mint.commit(uuid()));
+    let sealed = |mut request: Request, bytes| {
+        if let Action::Transfer(transfer) = &mut request.action {
+            transfer.names = SealedNames::new(vec![0xc6; bytes]);
+        }
+        request
+    };
+    let single = || transfer("1:7=5", "2:9=5", "");
+    cases.valid(
+        "a payment with the most sealed names",
+        &mint.commit(sealed(single(), SealedNames::MAX_BYTES)),
+    );
+    cases.valid("sealed names and a once-key", &mint.commit(sealed(single(), 1).with_once(PLAIN)));
     let expired = Outcome::Aborted { reason: Reason::Expired, leg: 0 };
     let withdrawal = crossing().with_once(PLAIN).withdrawal();
     cases.valid("a withdrawal that holds its key", &mint.decide(withdrawal, expired, HOME));
@@ -99,6 +124,11 @@ fn generate() -> Value {
         ("a once-key from before format 3", before.commit(local().with_once(PLAIN))),
         ("a UUID's hyphens from before format 3", before.commit(uuid())),
         ("36 characters that are no UUID", mint.commit(named(&"3f2b8c1e-".repeat(4)))),
+        ("sealed names from before format 3", before.commit(sealed(single(), 112))),
+        (
+            "sealed names with two payees",
+            mint.commit(sealed(transfer("1:7=5", "2:8=2 2:9=3", ""), 112)),
+        ),
         ("a once-key on a change of an account", mint.commit(open.with_once(PLAIN))),
         ("a once-key with one name twice", mint.commit(local().with_once(twice))),
     ] {

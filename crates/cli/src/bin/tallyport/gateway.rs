@@ -12,7 +12,7 @@ use futures::future::select_all;
 use serde::Serialize;
 use serde_json::json;
 use tallyport::{durable, folder::NetworkFolder};
-use tallyport_gateway::{Error, Limits, Pool, Scope, Settings, Tenants, Tls, serve};
+use tallyport_gateway::{Error, Limits, NamesFolder, Pool, Scope, Settings, Tenants, Tls, serve};
 use tallyport_protocol::{CooperativeId, SecretKey};
 use tokio::{net::TcpListener, task::JoinHandle};
 
@@ -240,6 +240,7 @@ fn settings(
         folder: folder.gateway_path(id),
         cooperative: id,
         key,
+        names: NamesFolder(folder.names_path(id)),
         limits: Limits {
             cached_entries,
             disk_bytes: u64::from(gib) << 30,

@@ -44,7 +44,7 @@ impl Memory {
                 self.make_room().with_context(failure)?;
             }
             let path = self.request_path(id, filed.len());
-            if filed.iter().any(|it| it.request.action == signed.request.action) {
+            if filed.iter().any(|it| it.request.action.is_like(&signed.request.action)) {
                 return durable::sync_folder_of(&path).with_context(failure);
             }
             durable::create_if_missing(&path, &bytes).with_context(failure)?;

@@ -113,6 +113,11 @@ impl Decided<'_> {
         if !transfer.end_to_end.is_empty() {
             text += &format!("\n  id    {:?}", transfer.end_to_end);
         }
+        let mut answer = answer;
+        if transfer.names.is_some() {
+            text += "\n  with  names, sealed for the payee's cooperative";
+            answer = answer.field("names_sent", true);
+        }
         let legs =
             |legs: &[Leg]| Value::from_iter(legs.iter().map(|l| json!([l.account, l.amount])));
         with_purpose(answer, text, transfer.purpose)

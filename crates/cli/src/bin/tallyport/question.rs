@@ -17,7 +17,11 @@ pub struct Body(u64);
 impl Body {
     pub fn of(action: &Action) -> Self {
         Self(u64::from_be_bytes(
-            *BODY.hash(&Lasting(action)).0.first_chunk().expect("a digest is longer"),
+            *BODY
+                .hash(&Lasting(&action.without_names()))
+                .0
+                .first_chunk()
+                .expect("a digest is longer"),
         ))
     }
 }

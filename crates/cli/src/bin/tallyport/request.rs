@@ -8,9 +8,10 @@ use clap::{
     error::{ContextKind, ErrorKind},
 };
 use tallyport_client::{Client, Error, IdempotencyKey, Key, KeyError, UndatedKey, unix_ms};
+use tallyport_gateway::PartyNames;
 use tallyport_protocol::{
-    AccountChange, AccountId, Action, Decimal, Exponent, Leg, Receipt, RequestKey, RequestName,
-    Signature, SignedRequest, Transfer,
+    AccountChange, AccountId, Action, Decimal, Exponent, Leg, Network, Receipt, RequestKey,
+    RequestName, Signature, SignedRequest, Transfer,
 };
 use tokio::time::{sleep, timeout};
 
@@ -45,6 +46,12 @@ pub struct TransferArgs {
     /// Your own id for the payment, a UUID or up to 35 characters, which every payee's entry shows
     #[arg(long, value_name = "ID")]
     end_to_end: Option<String>,
+    /// The payer's name. It is sent only if both cooperatives have opted in, and only the payee's can read it
+    #[arg(long, value_name = "NAME")]
+    payer_name: Option<String>,
+    /// The payee's name, likewise
+    #[arg(long, value_name = "NAME")]
+    payee_name: Option<String>,
     /// Ask every shard before committing, even one that has said yes in advance. It is slower, and
     /// less likely to be left in flight by a shard's outage
     #[arg(long)]
@@ -173,17 +180,26 @@ pub fn is_named(command: &clap::Command, arguments: &[String], error: &clap::Err
 }
 
 pub async fn transfer(args: TransferArgs) -> Result<Answer> {
-    send_typed(args.ending, args.key, None, |exponent| {
+    send_typed(args.ending, args.key, None, |network| {
+        let exponent = network.exponent();
         let read =
             |legs: &[TypedLeg]| legs.iter().map(|it| it.read(exponent)).collect::<Result<_>>();
-        Ok(Transfer {
+        let mut transfer = Transfer {
             debits: read(&args.from)?,
             credits: read(&args.to)?,
             reference: args.reference.unwrap_or_default(),
             full_vote: args.full_vote,
             end_to_end: args.end_to_end.unwrap_or_default(),
             ..Default::default()
-        })
+        };
+        if let Some(names) = PartyNames::given(args.payer_name, args.payee_name) {
+            names.check(&transfer).map_err(|why| anyhow!(why))?;
+            transfer.names = names.seal(network, &transfer);
+            if transfer.names.is_none() {
+                warn("the names are left out, since this folder's manifest does not show that both cooperatives have opted in");
+            }
+        }
+        Ok(transfer)
     })
     .await
 }
@@ -193,10 +209,10 @@ pub async fn send_typed(
     ending: ending::Args,
     key: Option<Key>,
     consent: Option<Signature>,
-    read: impl FnOnce(Exponent) -> Result<Transfer>,
+    read: impl FnOnce(&Network) -> Result<Transfer>,
 ) -> Result<Answer> {
-    let exponent = match Session::open(&ending.session).map(|it| it.network().exponent()) {
-        Ok(exponent) => exponent,
+    let network = match Session::open(&ending.session).map(|it| it.folder.live_network().clone()) {
+        Ok(network) => network,
         Err(error) => {
             let mut clearing = Clearing::default();
             let failed = ending.clear(&mut clearing, |_| false).and(Err(error));
@@ -207,8 +223,8 @@ pub async fn send_typed(
             });
         }
     };
-    let transfer = read(exponent)?;
-    transfer.check().map_err(|it| anyhow!(it.shown(exponent)))?;
+    let transfer = read(&network)?;
+    transfer.check().map_err(|it| anyhow!(it.shown(network.exponent())))?;
     // An issue has no payer.
     let own = if transfer.debits.is_empty() { &transfer.credits } else { &transfer.debits };
     let own = Vec::from_iter(own.iter().map(|leg| leg.account));
@@ -287,7 +303,7 @@ pub async fn send_new(
     let mut clearing = Clearing::default();
     // An undated key may have had several attempts, and an earlier use that is forgotten.
     let id = if let Some(Key::Dated(key)) = &key { Some(key.id()) } else { None };
-    let is_own = |it: &Receipt| Some(it.request.key.id) == id && it.request.action == action;
+    let is_own = |it: &Receipt| Some(it.request.key.id) == id && it.request.action.is_like(&action);
     let answer = match ending.clear(&mut clearing, is_own) {
         Ok(()) => sign_and_send(ending, key.as_ref(), action, accounts, consent, None).await,
         Err(error) => Err(error),
@@ -342,7 +358,7 @@ pub async fn sign_and_send(
     }
     let interrupt = interrupt.map_or_else(Interrupt::catch, Ok)?;
     let mut filed = session.memory.requests(request.key.id)?.into_iter().map(|it| it.request);
-    if filed.any(|it| it.key == request.key && it.action != request.action) {
+    if filed.any(|it| it.key == request.key && !it.action.is_like(&request.action)) {
         warn("this key was used with another body too. Only the first to be decided can apply");
     }
     session.memory.keep(&signed)?;
@@ -425,7 +441,9 @@ async fn send(
         never = watch => never,
     };
     let doubt = match decided {
-        Some(Some(Ok(it))) if it.request.action == request.action => return Ok(ending.decided(&it)),
+        Some(Some(Ok(it))) if it.request.action.is_like(&request.action) => {
+            return Ok(ending.decided(&it));
+        }
         Some(Some(Ok(_))) => return Err(Error::IdReused(question.key).into()),
         Some(Some(Err(error))) => return ending.undecided(client, question, error, true).await,
         Some(None) => {

@@ -109,11 +109,11 @@ pub async fn run(command: Command) -> Result<Answer> {
     match command {
         Command::Make { from, to, amount, seconds, reference, end_to_end, sending } => {
             let [reference, end_to_end] = [reference, end_to_end].map(Option::unwrap_or_default);
-            send_typed(sending.ending, sending.key, None, |exponent| {
+            send_typed(sending.ending, sending.key, None, |network| {
                 let legs = Transfer::between(
                     from,
                     to,
-                    exponent.amount(amount)?,
+                    network.exponent().amount(amount)?,
                     Purpose::Reserve { seconds },
                 );
                 Ok(Transfer { reference, end_to_end, ..legs })

@@ -11,6 +11,7 @@ use serde_json::{Value, json};
 use tallyport_client::{
     Client, Error, Horizon, Mark, Order, Page, PeriodStatement, Selection, check_opened, cursor_of,
 };
+use tallyport_gateway::{NamesFolder, PartyNames};
 use tallyport_protocol::{
     AccountId, AccountStatus, CooperativeId, Entry, Exponent, Particulars, RequestName, Side,
 };
@@ -167,11 +168,9 @@ pub async fn run(args: Args) -> Result<Answer> {
         }
     }
 
-    let json = json!({ "entries": to_json(&entries), "through": through, "latest": latest });
-    let text = match entries[..] {
-        [] => "There are no such entries.".to_owned(),
-        _ => to_table(&entries, client.network().exponent()),
-    };
+    let (table, entries) = show(&session, whose.cooperative, entries).await;
+    let json = json!({ "entries": entries, "through": through, "latest": latest });
+    let text = table.unwrap_or_else(|| "There are no such entries.".to_owned());
     let manifest = session.network().manifest();
     let inherited_ms =
         manifest.opened_ms.filter(|_| manifest.successor && args.takes_what_is_kept());
@@ -228,21 +227,17 @@ async fn with_balances(
         let account = AccountId { cooperative, member: member.unwrap_or(0) };
         return Ok(Answer::error(Verdict::Negative, format!("there is no account {account}")));
     };
-    let entries = with_cursors(client, entries);
+    let (table, entries) = show(session, cooperative, with_cursors(client, entries)).await;
     let json = json!({
         "opening_balance": opening,
-        "entries": to_json(&entries),
+        "entries": entries,
         "closing_balance": closing,
         "is_final": period.is_over,
     });
     let exponent = client.network().exponent();
     let [opening, closing] = [opening, closing].map(|it| exponent.show(it));
     Ok(Answer::new(Verdict::Success, format!("The opening balance is {opening}."), json)
-        .paragraph(if entries.is_empty() {
-            String::new()
-        } else {
-            to_table(&entries, client.network().exponent())
-        })
+        .paragraph(table.unwrap_or_default())
         .paragraph(format!(
             "The closing balance is {closing}. {}",
             period::finality(period.is_over)
@@ -294,11 +289,41 @@ pub fn with_cursors(client: &Client, mut entries: Vec<Entry>) -> Vec<Entry> {
     entries
 }
 
+/// Entries with the names that the folder's keys can open: as a table, if there are any, and as JSON.
+async fn show(
+    session: &Session,
+    own: CooperativeId,
+    entries: Vec<Entry>,
+) -> (Option<String>, Value) {
+    let opened = NamesFolder(session.folder.names_path(own)).open(session.network(), entries).await;
+    let (mut rows, mut objects) = (Vec::new(), Vec::new());
+    for it in opened {
+        let [.., purpose] = rows.push_mut(row(&it.entry, session.network().exponent()));
+        let json = objects.push_mut(object(&it.entry));
+        if it.is_sealed() {
+            *purpose += " [sealed names]";
+            json["names_sealed"] = true.into();
+        }
+        let PartyNames { payer, payee } = it.names.unwrap_or_default();
+        for (field, word, name) in [("payer_name", "from", payer), ("payee_name", "to", payee)] {
+            if !name.is_empty() {
+                *purpose += &format!(" [{word} {}]", name.escape_debug());
+                json[field] = name.into();
+            }
+        }
+        *purpose = purpose.trim_start().to_owned();
+    }
+    ((!rows.is_empty()).then(|| with_heading(rows)), objects.into())
+}
+
 pub fn to_table(entries: &[Entry], exponent: Exponent) -> String {
+    with_heading(entries.iter().map(|it| row(it, exponent)))
+}
+
+fn with_heading(rows: impl IntoIterator<Item = [String; 8]>) -> String {
     let heading =
         ["entry", "time", "account", "amount", "balance", "transfer", "from or to", "for"];
-    let rows =
-        [heading.map(str::to_owned)].into_iter().chain(entries.iter().map(|it| row(it, exponent)));
+    let rows = [heading.map(str::to_owned)].into_iter().chain(rows);
     table("rllrrlll", &Vec::from_iter(rows))
 }
 
@@ -322,7 +347,7 @@ fn date(time_ms: u64) -> String {
 }
 
 /// The payer chose the texts, so they must not reach the terminal as they are.
-fn what_for(Particulars { reference, end_to_end, purpose }: &Particulars) -> String {
+fn what_for(Particulars { reference, end_to_end, purpose, .. }: &Particulars) -> String {
     let parts = [
         purpose.as_return().map(|it| format!("[return of {}: {}]", it.of.name(), it.reason)),
         (!reference.is_empty()).then(|| reference.escape_debug().to_string()),

@@ -27,6 +27,11 @@ fn the_examples_print_what_their_page_shows() {
     follow(include_str!("../../../../../docs/end-of-day.md"));
 }
 
+#[test]
+fn the_page_on_names_prints_what_it_shows() {
+    follow(include_str!("../../../../../docs/names.md"));
+}
+
 /// Runs a page's commands on a new network. Each has the variables that those before it have exported.
 pub fn follow(page: &'static str) {
     let scratch = Scratch::new();

@@ -27,7 +27,7 @@ use super::{
     xml,
 };
 use crate::{
-    Gateway,
+    Gateway, PartyNames,
     api::{returns::find_credit, shapes::AbortReason},
     dispatcher::{Deadline, KEY_LEAD_MS, Record, Refusal, Stage},
 };
@@ -60,7 +60,12 @@ impl Call<'_> {
         let Transaction { carried, names, key, order, fault, .. } = transaction;
         let own = key.as_ref().ok().map(IdempotencyKey::id);
         let transfer = match order {
-            Ok(Order::Pay(transfer)) => Ok(transfer.clone()),
+            Ok(Order::Pay(transfer)) => {
+                let names = PartyNames::given(carried.debtor.clone(), carried.creditor.clone());
+                let names =
+                    names.and_then(|it| it.seal(self.gateway.dispatcher.network(), transfer));
+                Ok(Transfer { names, ..transfer.clone() })
+            }
             Ok(Order::Return(order)) => {
                 let credit =
                     find_credit(self.gateway, order.account.member, order.of, own, self.deadline)
@@ -177,7 +182,8 @@ impl Call<'_> {
         let paid = earlier.as_ref().filter(|it| it.outcome() == Some(Outcome::Committed));
         let taken = match paid {
             Some(paid) => {
-                let is_copy = paid.request.transfer() == it.transfer;
+                let is_copy =
+                    paid.request.transfer().zip(it.transfer).is_some_and(|(a, b)| a.is_like(b));
                 self.point(it.names, Pointer { to: paid.id(), is_copy }, it.time_ms).await?
             }
             None => self.take(body.clone(), once).await?,

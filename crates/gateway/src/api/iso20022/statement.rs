@@ -23,8 +23,11 @@ use crate::api::{
     problem::Answer,
     shapes::{AccountNumber, File},
 };
+use crate::{Opened, PartyNames};
 
 const STATEMENT: Domain = Domain::new("tallyport iso 20022 statement");
+
+const SEALED: &str = "Its names are sealed, and this gateway cannot open them.";
 
 /// A statement is made in memory, where this many take about 110 MB.
 const MAX_ENTRIES: usize = 10_000;
@@ -82,6 +85,7 @@ pub async fn export_camt053(
         balance("OPBD", opening, first_ms, currency),
         balance(kind, closing, last_ms, currency),
     ];
+    let entries = gateway.names.open(gateway.client().network(), entries).await;
     let parts = heading
         .into_iter()
         .chain(entries.iter().map(|it| entry(gateway.client().network(), it, currency)));
@@ -94,8 +98,10 @@ fn balance(kind: &str, amount: Amount, time_ms: u64, currency: Currency) -> Opti
     branch("Bal", [kind, amount, leaf("CdtDbtInd", "CRDT"), time("Dt/DtTm", time_ms)])
 }
 
-fn entry(network: &Network, entry: &Entry, currency: Currency) -> Option<Element> {
-    let Entry { memo, key, .. } = entry;
+fn entry(network: &Network, opened: &Opened, currency: Currency) -> Option<Element> {
+    let entry @ Entry { memo, key, .. } = &opened.entry;
+    let PartyNames { payer, payee } = opened.names.clone().unwrap_or_default();
+    let name = |path, name: String| leaf(path, &name).filter(|_| !name.is_empty());
     let returned = memo.purpose.as_return();
     let (side, mut parties) = match entry.side {
         Side::Debit => ("DBIT", [Some(entry.account), entry.other]),
@@ -120,9 +126,18 @@ fn entry(network: &Network, entry: &Entry, currency: Currency) -> Option<Element
     ];
     let details = [
         branch("Refs", references),
-        branch("RltdPties", [account("DbtrAcct", parties[0]), account("CdtrAcct", parties[1])]),
+        branch(
+            "RltdPties",
+            [
+                name("Dbtr/Pty/Nm", payer),
+                account("DbtrAcct", parties[0]),
+                name("Cdtr/Pty/Nm", payee),
+                account("CdtrAcct", parties[1]),
+            ],
+        ),
         leaf("RmtInf/Ustrd", &memo.reference).filter(|_| !memo.reference.is_empty()),
         returned.and_then(|it| leaf("RtrInf/Rsn/Cd", it.reason)),
+        leaf("AddtlTxInf", SEALED).filter(|_| opened.is_sealed()),
     ];
     let parts = [
         leaf("NtryRef", cursor_of(network, entry.account.cooperative, entry.number, entry.height)),

@@ -103,9 +103,9 @@ impl Verdict {
             .is_none_or(|it| it.purpose.as_return().is_some() == name.is_returns())
     }
 
-    /// What a payment or a return is told of the request that has its names. Only the very same transfer is told that it has paid.
+    /// What a payment or a return is told of the request that has its names. Only the same transfer, with any party's names, is told that it has paid.
     pub fn told_to(mut self, transfer: Option<&Transfer>, fault: Option<&Fault>) -> Self {
-        let is_same = transfer.is_some() && self.transfer.as_ref() == transfer;
+        let is_same = self.transfer.as_ref().zip(transfer).is_some_and(|(a, b)| a.is_like(b));
         match (self.status, fault) {
             (Status::Settled, _) if !is_same => self.told_to_another(),
             (Status::Rejected, _) if self.is_duplicate() => self,

@@ -55,6 +55,17 @@ pub enum Wish {
         #[command(flatten)]
         limits: LimitFlags,
     },
+    /// Let a cooperative send and get the names of payers and payees, replace its key for those, or end that
+    Names {
+        #[arg(value_name = "COOP", help = "The cooperative")]
+        cooperative: u32,
+        /// The public half of the key to which names are sealed for it
+        #[arg(long, value_name = "PUBLIC")]
+        key: Option<PublicKey>,
+        /// It sends and gets no more names
+        #[arg(long, conflicts_with = "key")]
+        off: bool,
+    },
     /// Name the council, or replace it
     Council {
         /// Each member's public key, those who stay included
@@ -337,6 +348,20 @@ impl Wish {
                     changes.insert(0, Change::Limits { cooperative, limits });
                 }
                 return Ok(changes);
+            }
+            Self::Names { cooperative, key, off } => {
+                let (cooperative, membership) = member(cooperative)?;
+                ensure!(network.has_format_3(), "names need format 3");
+                ensure!(
+                    !off || membership.names_key.is_some(),
+                    "cooperative {cooperative} has not opted in to names"
+                );
+                let key = match key {
+                    None if *off => None,
+                    None if makes_keys => Some(incoming::names_key(folder, cooperative)?),
+                    key => Some(or_new(key, "key")?),
+                };
+                Change::Names { cooperative, key }
             }
             Self::Council { keys, threshold } => {
                 let least = Council::new(keys.clone());

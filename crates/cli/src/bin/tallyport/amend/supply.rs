@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use anyhow::{Context, Result};
 use serde_json::json;
 use tallyport_client::{IdempotencyKey, Key};
-use tallyport_protocol::{Action, Leg, Request, Signature, Transfer};
+use tallyport_protocol::{Action, Leg, Network, Request, Signature, Transfer};
 
 use crate::{
     answer::{Answer, Verdict, keyword},
@@ -46,13 +46,16 @@ fn parse_consent(text: &str) -> Result<Signature> {
 
 pub async fn run(session: session::Args, args: Args, of: fn(Leg) -> Transfer) -> Result<Answer> {
     let Args { leg, reference, key, sign_only, consent: given, receipt } = args;
-    let read = |exponent| {
-        Ok(Transfer { reference: reference.unwrap_or_default(), ..of(leg.read(exponent)?) })
+    let read = |network: &Network| {
+        Ok(Transfer {
+            reference: reference.unwrap_or_default(),
+            ..of(leg.read(network.exponent())?)
+        })
     };
     match key {
         Some(key) if sign_only => {
             let session = Session::open(&session)?;
-            let action = Action::Transfer(read(session.network().exponent())?);
+            let action = Action::Transfer(read(session.network())?);
             sign(&session, &key.request(action.first_account()?.cooperative, action))
         }
         _ => send_typed(ending::Args { receipt, session }, key.map(Key::Dated), given, read).await,

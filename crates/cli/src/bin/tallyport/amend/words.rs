@@ -129,6 +129,12 @@ fn of_changes(changes: &[Change], network: &Network) -> String {
             ),
             None => format!("The council lifts the {cap} of cooperative {cooperative}."),
         },
+        Change::Names { cooperative, key: Some(key) } => format!(
+            "Cooperative {cooperative} sends and gets the names of payers and payees. Whoever has the secret of this key can read those that it gets:\n    {key}"
+        ),
+        Change::Names { cooperative, key: None } => {
+            format!("Cooperative {cooperative} sends and gets no more names of payers and payees.")
+        }
         Change::Copy { cooperative, to } => {
             format!(
                 "Cooperative {cooperative} is copied to shard {to}, unless it lives there. Any earlier copy of it is dropped."

@@ -10,6 +10,7 @@ use crate::{
     archive::load::create,
     gateway::{
         caller::{Caller, Process, Reply, alias, payment},
+        finding::pages,
         keeping::kept_by_gateway,
     },
     harness::{OPENING, Scratch, eventually},
@@ -17,9 +18,9 @@ use crate::{
 
 /// Cooperative 2's own folder, with the manifest that the network began with.
 fn new_party(scratch: &Scratch, dir: &str) -> (Process, Caller) {
-    let key = "tallyport-dev/cooperatives/2.key";
+    let key = "tallyport-dev/cooperatives/2.*";
     let copy = format!(
-        "mkdir -p {dir}/cooperatives && cp first.toml {dir}/network.toml && cp {key} {dir}/cooperatives"
+        "mkdir -p {dir}/cooperatives && cp first.toml {dir}/network.toml && cp -r {key} {dir}/cooperatives"
     );
     scratch.shell(&copy).exits(0);
     let gateway = Process::start(scratch, &format!("--as 2 --dir {dir}"));
@@ -72,6 +73,7 @@ fn read_all(
                 .map(|it| format!("{it}?{dates}")),
         );
     }
+    routes.push("statement?end_to_end=ORDER".to_owned());
     for route in ["accounts", "accounts.csv", "accounts/2:1/balance"] {
         routes.extend([route.to_owned(), format!("{route}?{before}")]);
     }
@@ -140,12 +142,20 @@ fn a_gateway_and_a_folder_that_went_through_a_resume_answer_as_new_ones_do() {
     let folder = create(&scratch, &[]);
     scratch.shell("cp tallyport-dev/network.toml first.toml").exits(0);
     let _dev = scratch.dev("--gateways 0");
+    (0..=2)
+        .step_by(2)
+        .for_each(|it| _ = scratch.json(&format!("amend --timeout 100 names {it}"), 0));
     let (payer, (_old, old)) = (Caller::spending(&scratch, 0), new_party(&scratch, "old"));
     let post = |caller: &Caller, route: &str, key: &str, body: Value| {
         insist(|| caller.post(&format!("/v1/{route}"), key, &body)).is(200)["id"].take()
     };
-    let pay =
-        |amount: u64| post(&payer, "transfers", &amount.to_string(), payment("0:1", "2:1", amount));
+    insist(|| payer.get("/v1/entries/progress")).is(200);
+    let pay = |amount: u64| {
+        let mut body = payment("0:1", "2:1", amount);
+        (body["end_to_end"], body["payer_name"]) =
+            ("ORDER".into(), format!("Payer {amount}").into());
+        post(&payer, "transfers", &amount.to_string(), body)
+    };
     let reserve = |amount: u64| {
         let mut body = payment("0:1", "2:1", amount);
         body["expires_in_s"] = 3_600.into();
@@ -191,6 +201,10 @@ fn a_gateway_and_a_folder_that_went_through_a_resume_answer_as_new_ones_do() {
         let statement = || amounts(&insist(|| caller.get("/v1/statement")).is(200));
         let whole = [(1, 3), (CURSOR_STEP + 2, 7), (CURSOR_STEP + 3, 8), (CURSOR_STEP + 4, 9)];
         eventually("it has the new entries, and no others", || statement() == whole);
+        let (mut found, _) = pages(caller, "/v1/statement?end_to_end=ORDER&order=newest&limit=1");
+        found.reverse();
+        assert_eq!(amounts(&json!({ "data": found })), whole);
+        assert!(found.iter().all(|it| it["payer_name"] == format!("Payer {}", it["amount"])));
     }
     let [of_old, of_new] =
         ["old", "new"].map(|dir| read_all(&scratch, dir, cut_ms, (&theirs, &own)));
