@@ -208,7 +208,7 @@ impl<'a> Fleet<'a> {
     }
 }
 
-/// A process that counts its work, and has its name on what it logs.
+/// A process that suffers the run's noise, counts its work, and has its name on what it logs.
 pub fn metered<F: Future + Send + 'static>(
     sites: &Sites,
     name: Peer,
@@ -219,11 +219,16 @@ pub fn metered<F: Future + Send + 'static>(
         Peer::Replica(id) => tracing::error_span!("replica", %id),
         Peer::Client(id) => tracing::error_span!("client", cooperative = id.0),
     };
-    poll_fn(move |context| {
+    let (time, noise) = (sites.time.clone(), sites.noise(name));
+    let counting = poll_fn(move |context| {
         let (now, checked) = (sites.time.now(), signatures_checked());
         let poll = span.in_scope(|| main.poll_unpin(context));
         let gap = now - mem::replace(&mut last_run, now);
         sites.state.lock().wires.meter.count_work(name, gap, signatures_checked() - checked);
         poll
-    })
+    });
+    match noise {
+        Some(noise) => noise.slow(time, counting).left_future(),
+        None => counting.right_future(),
+    }
 }

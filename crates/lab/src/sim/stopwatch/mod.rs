@@ -1,16 +1,17 @@
-//! Latency for a given round trip, and where it goes, with no noise: a seed gives the same figures.
+//! Latency for a given round trip, and where it goes. A seed gives the same figures.
 //!
 //! Real replicas, and a real client for each cooperative, play a workload in simulated time, with or
 //! without faults. So two designs can be compared before they go on real machines.
 //!
-//! Only distance, timers and disks take time here. Computing takes none and links have no limit, so the
-//! figures are those of idle machines, whatever the rate. Co-payers sign at once, and there is no HTTP.
+//! Only distance, timers, disks and any noise take time here. Computing takes none and links have no limit, so the
+//! figures are those of machines with room, whatever the rate. Co-payers sign at once, and there is no HTTP.
 //!
 //! | File | Is about |
 //! |---|---|
 //! | `sites` | The network: a few sites, and the distances between them |
 //! | `connections` | What faults do to TCP |
 //! | `trouble` | Which faults there are |
+//! | `noise` | What keeps a process from running |
 //! | `fleet` | The replicas that suffer them |
 //! | `costs` | Counts of frames, fsyncs, wake-ups and signatures |
 //! | `sightings` | When each transfer was seen in frames and blocks |
@@ -19,6 +20,7 @@
 mod connections;
 mod costs;
 mod fleet;
+mod noise;
 mod path;
 mod sightings;
 mod sites;
@@ -173,6 +175,7 @@ pub fn time_under(
         let _printing = events.map(|filter| print_events(filter, &time));
         trouble.misset_clocks(&time, &mut aside(&rng, 1));
         let sites = Sites::start(&time, geography, network.clone());
+        sites.state.lock().noise = trouble.noise.map(|steal| (steal, aside(&rng, 2)));
         let fsync = Duration::from_micros(geography.fsync_us.into());
         let fleet = Fleet::start(sites.clone(), network.clone(), &keys, liars, fsync, &mut rng);
         let mut scene = Scene { time, sites: sites.clone(), network, keys: &keys, rng };

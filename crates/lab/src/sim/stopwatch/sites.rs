@@ -12,6 +12,8 @@ use std::{
 
 use bytes::Bytes;
 use parking_lot::Mutex;
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
 use tallyport_net::{ClientId, Event, Events, Links, Peer, Rights};
 use tallyport_protocol::{Network, REPLICAS, ReplicaId};
 use tokio::sync::mpsc;
@@ -20,6 +22,7 @@ use super::{
     Geography,
     connections::Connections,
     costs::Meter,
+    noise::Noise,
     sightings::{Passage, Sightings},
     trouble::MACHINES_PER_SITE,
 };
@@ -49,6 +52,8 @@ pub struct Sites {
 pub struct State {
     pub wires: Wires,
     pub connections: Connections,
+    /// The percentage of time that hosts take, and what each process draws its [`Noise`] from.
+    pub noise: Option<(u8, ChaCha8Rng)>,
 }
 
 /// What carries frames once a connection has taken them.
@@ -132,7 +137,7 @@ impl Sites {
             sightings: Sightings::new(network),
             meter: Meter::default(),
         };
-        let state = Arc::new(Mutex::new(State { wires, connections: Connections::default() }));
+        let state = Arc::new(Mutex::new(State { wires, connections: Connections::default(), noise: None }));
         Self { time: time.clone(), count: geography.sites.into(), shards, state }
     }
 
@@ -146,14 +151,25 @@ impl Sites {
         self.plug(name, number / self.shards + number % self.shards, Some(rights))
     }
 
-    /// The clock of a process that starts now. Clients have machines of their own.
+    /// The clock of a process that starts now.
     pub fn clock(&self, process: Peer) -> HostClock {
+        self.time.clock(self.machine(process), 100)
+    }
+
+    /// Its noise, if the run has any.
+    pub fn noise(&self, process: Peer) -> Option<Noise> {
+        let mut state = self.state.lock();
+        let (steal_percent, rng) = state.noise.as_mut()?;
+        Some(Noise::new(*steal_percent, self.machine(process), ChaCha8Rng::from_rng(rng)))
+    }
+
+    /// Clients have machines of their own.
+    fn machine(&self, process: Peer) -> usize {
         let half = Hosts::LIMIT / 2;
-        let host = match process {
+        match process {
             Peer::Replica(id) => place(id) % (self.count * MACHINES_PER_SITE) % half,
             Peer::Client(id) => half + id.0 as usize % half,
-        };
-        self.time.clock(host, 100)
+        }
     }
 
     fn plug(&self, name: Peer, place: usize, rights: Option<Rights>) -> (Socket, Events) {

@@ -37,6 +37,10 @@ pub struct Trouble {
     /// How far apart the machines' clocks may be
     #[arg(long, value_name = "MS", default_value_t = 0)]
     pub clock_error_ms: u16,
+    /// Make every process wait for a core as on rented machines, whose hosts take this share of their time
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(..=20))]
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub noise: Option<u8>,
     /// How long a sync takes, from half way through the run, at one replica of shard 0 that is running then
     #[arg(long, value_name = "MS")]
     #[serde(skip_serializing_if = "Option::is_none")]
