@@ -161,6 +161,17 @@ fn a_slice_starts_from_the_site_of_its_proposer_and_is_in_time_for_the_next_bloc
 }
 
 #[test]
+fn on_noisy_machines_a_block_is_still_final_within_its_interval() {
+    let timed = timed_under(Trouble { noise: Some(8), ..Trouble::default() }, 20, 4.0);
+    assert_eq!(timed.latency_ms.failed, 0, "{timed}");
+    let Path { typical_ms, typical_blocks, .. } = timed.cross_shard_median.as_ref().unwrap();
+    let final_ms = typical_ms[&Stage::Consensus] / typical_blocks;
+    // Without noise a block takes 32 ms. Its slices may need a crossing to make the next one.
+    let most_ms = f64::from(timed.timing.block_interval_ms) - timed.timing.crossing_ms() as f64;
+    assert!((36.0..most_ms).contains(&final_ms), "{timed}");
+}
+
+#[test]
 fn a_liars_proposal_for_a_distant_view_does_not_count_as_turns_lost() {
     let timed = timed_under(Trouble { faults: Some(Faults::Liars), ..Trouble::default() }, 20, 4.0);
     assert!(timed.lost_turns.values().sum::<u64>() < 1_000, "{:?}", timed.lost_turns);

@@ -240,7 +240,10 @@ const READ_AHEAD_MS: u32 = 3;
 const COALESCING_MS: u32 = 30;
 
 /// What a block is allowed for execution, for its writes to disk, and for the errors of clocks.
-const WORK_MS: u32 = 10;
+const WORK_MS: u32 = 20;
+
+/// The most that it is allowed for a fourth crossing.
+const SPARE_MS: u32 = 10;
 
 /// How far behind its timetable the news of a block may be before another replica is asked for it.
 const LATE_MS: u64 = 30;
@@ -279,18 +282,18 @@ impl Timing {
     /// Timing for replicas that are up to `round_trip_ms` apart.
     ///
     /// Distant shards propose in step, and an interval has room for three crossings: a block and two
-    /// rounds of votes. So a slice that starts in the right site is in time for the receiver's next block.
-    /// Such shards have machines of their own, and can afford half as many blocks again as on one.
+    /// rounds of votes. So a slice that starts in the right site is in time for the receiver's next
+    /// block. Where a fourth crossing is short, so is one that starts in the wrong site.
     ///
     /// A follower may hear of one block at once and of the next only after a crossing, and its
     /// leader may have needed one more, so it waits a round trip longer.
     pub fn for_round_trip(shards: u16, round_trip_ms: u16) -> Self {
         let (local, round_trip_ms) = (Self::local(shards), u32::from(round_trip_ms));
         let is_distant = round_trip_ms >= DISTANT_MS;
-        let block_interval_ms = match is_distant {
-            true => (local.block_interval_ms * 2 / 3).max(round_trip_ms * 3 / 2 + WORK_MS),
-            false => local.block_interval_ms.max(2 * round_trip_ms),
-        };
+        let block_interval_ms = local.block_interval_ms.max(match is_distant {
+            true => round_trip_ms * 3 / 2 + WORK_MS + round_trip_ms.div_ceil(2).min(SPARE_MS),
+            false => 2 * round_trip_ms,
+        });
         let heartbeat_ms = local.heartbeat_ms.max(block_interval_ms);
         let slack_ms = local.leader_timeout_ms - local.heartbeat_ms + round_trip_ms;
         let timing = Self {

@@ -19,13 +19,13 @@ impl Consensus {
         }
         Step::Heard.note(plan.view);
         let (clock, mut done) = (&cx.host.clock, None);
-        if !cx.pacemaker.bars(cx.chain, plan.view) && cx.chain.may_speculate(plan.view, self.view) {
+        if !cx.pacemaker.bars(plan.view) && cx.chain.may_speculate(plan.view, self.view) {
             let (overhear, began) =
                 (|slices: &[_], proofs: &[_]| cx.relay.overhear(slices, proofs), clock.elapsed());
             if let Some(draft) = cx.chain.speculate(&plan, &cx.host.tag_keys, cx.rng, overhear) {
                 let weight = work_of(&plan.inputs);
                 clock.worked(weight, 0);
-                cx.pacemaker.executed(weight, clock.elapsed() - began);
+                cx.pacemaker.executed(peer, weight, clock.elapsed() - began);
                 done = Some(Speculated::new(draft, weight));
             }
         }
@@ -59,7 +59,7 @@ impl Consensus {
         }
         // What is left to do starts now, while the leader's vote is on its way to its disk.
         if view <= self.view + LOOKAHEAD
-            && !cx.pacemaker.bars(cx.chain, view)
+            && !cx.pacemaker.bars(view)
             && cx.validate(digest) == Some(true)
             && view == self.view
             && cx.chain.has_logged_parent(&digest)

@@ -365,8 +365,10 @@ impl Consensus {
                     self.turn = Some(Turn { view, parent, stage: Stage::Asked });
                 }
             }
-            Call::Verify { view, .. } if cx.pacemaker.bars(cx.chain, view) => {
-                return Err(Wait::Event);
+            Call::Verify { view, .. }
+                if cx.host.clock.elapsed() < cx.pacemaker.votes_from(view) =>
+            {
+                return Err(Wait::Time(cx.pacemaker.votes_from(view)));
             }
             Call::Verify { view, parent, block } if self.verify(cx, view, parent, block)? => {
                 Step::Accepted.note(view);

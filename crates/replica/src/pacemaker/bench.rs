@@ -7,7 +7,7 @@
 //! A suspect is benched once it explains enough. That bar rises with the blame that no two leaders cover,
 //! so a busy machine, whose bad turns fall on all alike, benches nobody.
 //!
-//! A leader sits out one *spell*, which is a minute by default, unless a worse one needs its place. Blame only halves in that time, so one that comes
+//! A leader sits out one *spell*, which is a minute by default, unless a worse one needs its place. Blame only halves in a minute, so one that comes
 //! back and wastes another turn sits out again.
 
 use std::time::Duration;
@@ -21,6 +21,9 @@ const PARENTS_SHARE: f32 = 0.8;
 /// The blame that a suspect must explain, and how many times the uncovered blame is added to that.
 pub(super) const BAR: f32 = 1.0;
 const PER_UNCOVERED: f32 = 1.25;
+
+/// Blame halves in this time, however short a spell is. It must outlast several slow rotations.
+const HALF_LIFE: Duration = Duration::from_secs(60);
 
 /// A bad turn.
 #[derive(Clone, Copy, Debug)]
@@ -68,7 +71,7 @@ impl Bench {
         if charges.is_empty() || self.spell.is_zero() {
             return;
         }
-        let kept = (-(now - faded_at).div_duration_f32(self.spell)).exp2();
+        let kept = (-(now - faded_at).div_duration_f32(HALF_LIFE)).exp2();
         self.blame.as_flattened_mut().iter_mut().for_each(|blame| *blame *= kept);
         self.faded_at = Some(now);
         for it in charges {

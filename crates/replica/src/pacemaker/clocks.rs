@@ -385,7 +385,7 @@ impl Pacemaker {
         let tolerance_ms = u64::from(self.network.timing().clock_tolerance_ms);
         let margin_ms = time_ms.saturating_sub(parent_ms).saturating_sub(tolerance_ms);
         let wait = self.timer.waits.wait();
-        let is_wary = wait > LIMIT && self.reputation.was_last_turn_lost(self.me.index, view);
+        let is_wary = wait > LIMIT && self.reputation.were_last_turns_lost(self.me.index, view, 1);
         let least = if is_wary { wait } else { Duration::ZERO };
         let margin = Duration::from_millis(margin_ms).clamp(least, PROMISE.max(wait));
         let margin_ms = margin.as_millis() as u64;

@@ -138,8 +138,8 @@ impl Pacemaker {
     }
 
     /// Notes how long another leader's block took to execute here.
-    pub fn executed(&mut self, weight: u32, took: Duration) {
-        self.pace.executed(weight, took);
+    pub fn executed(&mut self, leader: u8, weight: u32, took: Duration) {
+        self.pace.executed(leader, weight, took);
     }
 
     /// Notes how long our vote to finalize took to bring a certificate.

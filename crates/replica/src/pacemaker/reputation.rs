@@ -6,8 +6,8 @@
 //!
 //! | A turn that has | Benches its leader after |
 //! |---|--:|
-//! | A block that came in time and failed, or that put the date ahead. The date then stands still, and senders cannot aim | 1 |
-//! | No block in time | 2 |
+//! | A block that is invalid, or that put the date ahead. The date then stands still, and senders cannot aim | 1 |
+//! | No final block. While a correct replica is out, liars can bring that about for any leader | 2 |
 //! | Under an eighth of the usual requests, if a busy block follows | 3 |
 //! | A block that became final two thirds of an interval later than usual (a whole one, if it is half full), or between sites is dated before its slot | 3 |
 //! | No block, and a leader that has just gone | 5 |
@@ -26,8 +26,8 @@ use tallyport_protocol::{Block, FAULTS, Header, QUORUM, REPLICAS, Timing, leader
 use super::bench::{BAR, Bench, Charge};
 
 /// The blame for each row of the table.
-const FAILED: f32 = 2.5 * BAR;
-const MISSING: f32 = 0.7 * BAR;
+const FALSE: f32 = 2.5 * BAR;
+const LOST: f32 = 0.7 * BAR;
 const EMPTY: f32 = 0.6 * BAR;
 const LATE: f32 = 0.4 * BAR;
 const GONE: f32 = 0.24 * BAR;
@@ -40,8 +40,8 @@ pub(super) struct Reputation {
     pub bench: Bench,
     /// The latest view in which each leader is known to have a final block.
     led: [u64; REPLICAS],
-    /// The latest view in which each leader has had its chance here, and whether its block would have no excuse for failing.
-    chances: [(u64, bool); REPLICAS],
+    /// The latest view in which each leader has had its chance here.
+    chances: [(u64, Chance); REPLICAS],
     /// Each leader's latest block.
     turns: [Turn; REPLICAS],
     latest: Latest,
@@ -49,6 +49,16 @@ pub(super) struct Reputation {
     upset: u64,
     /// The empty blocks since the last that was not. The work may just have ended.
     empty: Vec<Charge>,
+}
+
+/// What came of a view that this replica did not skip.
+#[derive(Clone, Copy, Default, PartialEq, Eq)]
+pub(super) enum Chance {
+    /// Its block was late, or did not come.
+    #[default]
+    Awaited,
+    CameInTime,
+    Refused,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -90,8 +100,8 @@ impl Reputation {
     }
 
     /// Notes that we have waited for this view's leader, or refused its block.
-    pub fn had_chance(&mut self, leader: u8, view: u64, is_suspect: bool) {
-        self.chances[usize::from(leader)] = (view, is_suspect);
+    pub fn had_chance(&mut self, leader: u8, view: u64, chance: Chance) {
+        self.chances[usize::from(leader)] = (view, chance);
     }
 
     /// Whether five leaders have lately led, so that the replicas' benches do no harm even if they differ.
@@ -99,9 +109,9 @@ impl Reputation {
         self.led.iter().filter(|&&led| led + 2 * REPLICAS as u64 + 1 >= view).count() >= QUORUM
     }
 
-    /// Whether the turn that the leader of `view` had before it brought no final block.
-    pub fn was_last_turn_lost(&self, leader: u8, view: u64) -> bool {
-        self.led[usize::from(leader)] + (REPLICAS as u64) < view
+    /// Whether so many turns that the leader of `view` had before it brought no final block.
+    pub fn were_last_turns_lost(&self, leader: u8, view: u64, turns: u64) -> bool {
+        self.led[usize::from(leader)] + turns * (REPLICAS as u64) < view
     }
 
     /// Judges the turn of a block that has just become final, at this date, and the turns since its parent's.
@@ -128,7 +138,7 @@ impl Reputation {
         let charge = |blame| Charge { leader, parents_leader, blame };
         let is_ahead = header.time_ms > date_ms.saturating_add(self.timing.heartbeat_ms.into());
         if is_ahead && header.time_ms > parent.time_ms {
-            charges.push(Charge { parents_leader: leader, ..charge(FAILED) });
+            charges.push(Charge { parents_leader: leader, ..charge(FALSE) });
         }
         if is_ahead || header.absent != parent.absent {
             self.upset = header.view;
@@ -190,17 +200,18 @@ impl Reputation {
         let judged = if failing.count_ones() as usize <= REPLICAS / 2 { REPLICAS } else { 0 };
         (header.parent_view + 1..header.view).take(judged).filter_map(move |view| {
             let leader = leaders::leader(header.shard, view);
-            let (had_chance_in, is_suspect) = self.chances[usize::from(leader)];
+            let (had_chance_in, chance) = self.chances[usize::from(leader)];
             let had_chance = had_chance_in == view;
             let blame = match is_gone(leader) {
                 _ if !had_chance && self.latest.absent & (1 << leader) != 0 => return None,
                 true => GONE,
-                false if had_chance && is_suspect => FAILED,
-                false => MISSING,
+                false if had_chance && chance == Chance::Refused => FALSE,
+                false => LOST,
             };
             // The parent is no excuse for a block that came in time, nor for a leader that some have benched.
             // All count that leader's first skipped turn alike, which brings their benches together.
-            let parents_leader = if had_chance && !is_suspect { parents_leader } else { leader };
+            let was_awaited = had_chance && chance == Chance::Awaited;
+            let parents_leader = if was_awaited { parents_leader } else { leader };
             Some(Charge { leader, parents_leader, blame })
         })
     }

@@ -8,7 +8,7 @@
 //! | `at T` | Time passes |
 //! | `waits`, `times-out`, `nullifies`, `hangs-up`, each with `PEERS` | What peers do |
 //! | `lags PEERS` | Their votes of five views ago arrive |
-//! | `begun`, `overdue`, `refused`, `benched`, `barred` | [`Facts`] |
+//! | `begun`, `overdue`, `refused`, `benched`, `opposed`, `barred` | [`Facts`] |
 //! | `broadcast` | Votes go to every replica. It comes first |
 //! | `vote` | Our vote leaves |
 //! | `=> wait T`, `=> out-of-time`, `=> give-up` | The verdict |
@@ -59,6 +59,7 @@ fn play(paragraph: &str) {
             "overdue" => facts.block = Proposal::Overdue,
             "refused" => facts.block = Proposal::Refused,
             "benched" => facts.standing = Standing::Benched,
+            "opposed" => facts.standing = Standing::Opposed,
             "barred" => facts.standing = Standing::Barred,
             "vote" => timer.voted(timer.view(), now),
             "=>" => {

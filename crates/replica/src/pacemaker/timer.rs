@@ -39,6 +39,8 @@ pub(super) enum Standing {
     Good,
     /// It has no time, but a quorum must agree to that.
     Benched,
+    /// It has no turn if f peers agree. Its block can have our vote if they do not.
+    Opposed,
     /// It has no turn.
     Barred,
 }
@@ -115,9 +117,11 @@ impl Peer {
 impl Timer {
     pub fn verdict(&self, facts: Facts, now: Duration) -> Verdict {
         assert!(facts.due >= self.entered, "no block is due before its view");
+        let allies = self.count(|peer| peer.timed_out_in == self.view);
         let is_lost = self.count(|peer| peer.quit_in == self.view) > FAULTS
             || facts.block == Proposal::Refused
             || facts.standing == Standing::Barred
+            || (facts.standing == Standing::Opposed && allies >= FAULTS)
             || (facts.block == Proposal::Missing && self.leader().is_gone);
         let (deadline, limit) = (self.deadline(facts), self.limit(facts));
         // Beyond the limit, silence counts as agreement.
@@ -149,6 +153,7 @@ impl Timer {
             return self.entered;
         }
         let wait = match facts.block {
+            _ if facts.standing == Standing::Opposed => return self.entered,
             Proposal::Missing if facts.standing == Standing::Benched => return self.entered,
             // A correct peer has had a wait that is known to do, so a replica that came late need not begin its own.
             Proposal::Missing if has_one_waited && self.is_wait_proven() => return self.entered,

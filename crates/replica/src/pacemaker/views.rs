@@ -9,6 +9,7 @@ use tallyport_protocol::{FAULTS, Vote, VoteKind, leaders};
 use super::{
     Pacemaker, Progress, Verdict,
     pace::PILED_INTERVAL,
+    reputation::Chance,
     timer::{Facts, Proposal, Standing},
     waits::MARGIN,
 };
@@ -28,16 +29,18 @@ impl Pacemaker {
         let facts = Facts {
             due: self.due(chain),
             block: self.proposal(chain, clock),
-            standing: self.standing(chain, view),
+            standing: self.standing(view),
             can_show_entry,
         };
         let (is_refused, late) =
             (facts.block == Proposal::Refused, facts.due + self.timer.waits.slack / 2);
         if (is_refused || now >= late) && facts.standing == Standing::Good {
-            // Neither a stall nor a busy machine explains the failure of such a block.
-            let was_in_time = chain.proposal(view).is_some_and(|(arrived, _)| arrived < late);
-            let is_suspect = is_refused || (was_in_time && !self.pace.are_blocks_slow());
-            self.reputation.had_chance(leader, view, is_suspect);
+            let chance = match chain.proposal(view) {
+                _ if is_refused => Chance::Refused,
+                Some((arrived, _)) if arrived < late => Chance::CameInTime,
+                _ => Chance::Awaited,
+            };
+            self.reputation.had_chance(leader, view, chance);
         }
         if self.timer.has_given_up {
             return Verdict::WaitUntil(Duration::MAX);
@@ -48,35 +51,51 @@ impl Pacemaker {
             tracing::debug!(me = %self.me, view, ?waited, ?wait, ?facts, "giving up");
             self.timer.has_given_up = true;
         }
-        let is_hopeless =
-            facts.block == Proposal::Missing && !matches!(verdict, Verdict::WaitUntil(_));
+        let is_hopeless = match verdict {
+            Verdict::WaitUntil(_) => false,
+            Verdict::OutOfTime(_) => facts.standing == Standing::Good,
+            Verdict::GiveUp => true,
+        } && facts.block == Proposal::Missing;
         let is_news = is_hopeless && mem::replace(&mut self.hopeless, view) < view;
         // The next leader may now propose early.
         if is_news && verdict != Verdict::GiveUp { Verdict::OutOfTime(now) } else { verdict }
     }
 
     /// Whether the leader of `view` gets its turn. Peers that are gone take the bench's places, since a shard has only f faults.
-    fn standing(&self, chain: &Chain, view: u64) -> Standing {
+    fn standing(&self, view: u64) -> Standing {
         let (leader, gone) = (leaders::leader(self.me.shard, view), self.timer.gone());
         let benched = self.reputation.bench.leaders().filter(|&it| !self.timer.is_gone(it));
         if leader == self.me.index || !benched.take(FAULTS.saturating_sub(gone)).contains(&leader) {
             return Standing::Good;
         }
-        // Benches may differ, and beside a peer that is gone one vote to nullify can keep a block from becoming final.
-        let is_harmless = gone == 0 || chain.tip().absent & (1 << leader) != 0;
-        let is_proven = is_harmless && self.reputation.is_bench_proven(view);
-        if is_proven { Standing::Barred } else { Standing::Benched }
+        // Benches differ, and a replica that skips a leader alone makes its block wait for the slowest of the others.
+        match self.reputation.is_bench_proven(view) {
+            true if self.reputation.were_last_turns_lost(leader, view, 2) => Standing::Barred,
+            true => Standing::Opposed,
+            false => Standing::Benched,
+        }
     }
 
     /// Whether the block of this view gets no vote of ours, however early it comes.
-    pub fn bars(&self, chain: &Chain, view: u64) -> bool {
-        self.standing(chain, view) == Standing::Barred
+    pub fn bars(&self, view: u64) -> bool {
+        self.standing(view) == Standing::Barred
+    }
+
+    /// From when it can have our vote. Peers have until then to say that they oppose its leader too.
+    pub fn votes_from(&self, view: u64) -> Duration {
+        match self.standing(view) {
+            Standing::Good | Standing::Benched => Duration::ZERO,
+            Standing::Opposed => {
+                self.timer.entered + self.timer.waits.slack / 2 + self.pace.crossing()
+            }
+            Standing::Barred => Duration::MAX,
+        }
     }
 
     /// Whether our time for this view is over without a block, or a quorum skipped its leader's last turn and we will skip this one.
     pub fn expects_skip(&self, chain: &Chain, view: u64) -> bool {
         let leader = leaders::leader(self.me.shard, view);
-        let is_out = || self.timer.is_gone(leader) || self.standing(chain, view) != Standing::Good;
+        let is_out = || self.timer.is_gone(leader) || self.standing(view) != Standing::Good;
         (self.hopeless == view && chain.proposal(view).is_none())
             || (chain.tip().absent & (1 << leader) != 0 && is_out())
     }

@@ -21,7 +21,7 @@ use crate::{
 
 const ROUND_TRIP_MS: u16 = 20;
 const CROSSING_MS: u64 = 10;
-const INTERVAL_MS: u64 = 40;
+const INTERVAL_MS: u64 = 60;
 
 /// The replica whose incoming messages are watched.
 const WATCHED: u8 = 6;
@@ -120,6 +120,49 @@ async fn a_leader_keeps_its_slot_while_the_views_before_its_own_are_still_being_
     keep_busy(&mut shard, 25 * INTERVAL_MS).await;
     let gaps_ms = gaps_ms(&heard);
     assert!(gaps_ms.len() >= 30 && gaps_ms.iter().all(|&it| it == 30), "{gaps_ms:?}");
+}
+
+/// Replicas 0 and 1 miss the votes and the certificates that finalize replica 3's blocks, which therefore seem late to them alone.
+#[tokio::test(start_paused = true)]
+async fn two_replicas_that_bench_a_leader_alone_go_on_voting_for_its_blocks() {
+    let mut shard = Shard::new(ROUND_TRIP_MS).await;
+    keep_busy(&mut shard, 25 * INTERVAL_MS).await;
+    let seen = Arc::new(Mutex::new((BTreeSet::new(), BTreeSet::new())));
+    let noted = seen.clone();
+    shard.wires.tap(move |_, from, to, message| {
+        let (opposers, quitters) = &mut *noted.lock().unwrap();
+        if matches!(message, PeerMessage::Waiting(it) if it.is_out_of_time) {
+            opposers.insert(from);
+        }
+        let is_certificate = matches!(message, PeerMessage::Engine(Channel::Certificates, _));
+        let Some((vote, _)) = vote_in(message) else { return !(is_certificate && to <= 1) };
+        quitters.extend((vote.kind == VoteKind::Nullify).then_some(from));
+        let is_final = matches!(vote.kind, VoteKind::Finalize { .. });
+        !(is_final && to <= 1 && leaders::leader(SHARD, vote.view) == 3)
+    });
+    keep_busy(&mut shard, 70 * INTERVAL_MS).await;
+    assert_eq!(*seen.lock().unwrap(), (BTreeSet::from([0, 1]), BTreeSet::new()));
+}
+
+/// So it goes when one correct replica is out, and two liars abstain.
+#[tokio::test(start_paused = true)]
+async fn a_leader_whose_block_came_in_time_and_found_no_quorum_keeps_its_next_turns() {
+    let mut shard = Shard::new(ROUND_TRIP_MS).await;
+    keep_busy(&mut shard, 25 * INTERVAL_MS).await;
+    let lost = Arc::new(Mutex::new(BTreeSet::new()));
+    let (noted, mut spoiled) = (lost.clone(), None);
+    shard.wires.tap(move |_, from, _, message| match vote_in(message).map(|it| it.0) {
+        Some(vote) if vote.kind == VoteKind::Nullify => {
+            noted.lock().unwrap().insert(vote.view);
+            true
+        }
+        Some(vote) if leaders::leader(SHARD, vote.view) == 3 => {
+            from == 3 || *spoiled.get_or_insert(vote.view) != vote.view
+        }
+        _ => true,
+    });
+    keep_busy(&mut shard, 50 * INTERVAL_MS).await;
+    assert_eq!(lost.lock().unwrap().len(), 1, "{lost:?}");
 }
 
 /// Replica 2 shows its block only to replica 3, which builds on it, and so does replica 4 on that if it can.

@@ -137,7 +137,8 @@ impl Sites {
             sightings: Sightings::new(network),
             meter: Meter::default(),
         };
-        let state = Arc::new(Mutex::new(State { wires, connections: Connections::default(), noise: None }));
+        let state =
+            Arc::new(Mutex::new(State { wires, connections: Connections::default(), noise: None }));
         Self { time: time.clone(), count: geography.sites.into(), shards, state }
     }
 
