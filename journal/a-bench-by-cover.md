@@ -80,7 +80,7 @@ Only c50bf887's third round had no steal. Its p99 was 4,243 ms under `colluders-
 ## What is left
 
 - **Correct leaders are still charged for two things that they did not do:** a late block after an absent leader's view was waited out, and a block that fails because some peers have benched them. A replica that so benches one alone votes against its views.
-  This may be why `sim --ground distant --campaign 40 --seed 590104` breaks the 10 s at c50bf887, for four requests after an outage. That seed passes with [a patch](unfinished/bench-excuses.patch), but so it might after any change.
+  This may be why `sim --ground distant --campaign 40 --seed 590104` breaks the 10 s at c50bf887, for four requests after an outage. That seed passes with a patch of two excuses, which we have since dropped, but so it might after any change.
 - **`hold-out` at 200 ms breaks the promise of time more often than it did, and we have not traced why.** Of `sim --ground distant --campaign 40 --strategies hold-out --seed 590300 --seeds 24`, 3 seeds fail at c50bf887: 590316, 590317 and 590321.
   One fails at 76339acc and 1 at eb55f895. Outcomes are late, or aborted as unavailable with quorums, in the failures that we read. The patch does not mend it: 5 fail with it. Nor does the old interval, with which 6 fail.
   Our first suspect is a replica that skips a leader without agreement. The old bench did that only while at most three leaders had lately lost turns, and this one has no such guard. The second is a spell that outlasts an outage.
