@@ -1,6 +1,6 @@
 //! The state after blocks that are not final yet, and executing one more on top of them.
 
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use tallyport_protocol::{
     Amendment, CooperativeId, Digest, Fence, Header, Inputs, Network, Request, RequestId,
@@ -230,8 +230,7 @@ impl<'a> Branch<'a> {
         if network.resumed_from(parent).is_some() {
             books.amending.resume(network);
         }
-        let cosigned =
-            if threads.are_several { Cosigned::of(&inputs) } else { Cosigned::default() };
+        let cosigned = OnceLock::new();
         let mut execution = Execution {
             network,
             shard: parent.shard,
@@ -255,9 +254,12 @@ impl<'a> Branch<'a> {
             let ((), digests) = threads.join(|| execution.prefetch(&inputs, weight), bodies);
             execution.run(parent, leader, &inputs, &digests);
         };
-        let beside = || {
-            threads.join(|| cosigned.check(network, parent.shard), || inputs.digest_and_encoding())
+        let cosign = || {
+            if threads.are_several {
+                cosigned.get_or_init(|| Cosigned::of(&inputs)).check(network, parent.shard);
+            }
         };
+        let beside = || threads.join(cosign, || inputs.digest_and_encoding());
         let ((), ((), (inputs_digest, encoded_inputs))) = threads.join(run, beside);
 
         let shelf_life = execution.shelf_life;

@@ -99,8 +99,6 @@ impl Books {
         let salt = self.salt;
         let mut frames = if list.is_empty() { Vec::new() } else { mem::take(&mut self.frames) };
         frames.sort_by_key(|frame| frame.submitter);
-        self.signatures = Signing::of(&frames, &requests).seal(salt);
-
         self.extracts = Tree::new(leaves.iter().copied()).root();
         let filed = Filed {
             height: parent.height + 1,
@@ -114,7 +112,12 @@ impl Books {
             memos: &memos,
             entries: Some(self.extracts),
         };
-        let (filing, roots) = (self.catalog.file(network, parent.shard, filed), self.roots());
+        let filing;
+        (filing, self.signatures) = Threads::for_weight(2 * list.len()).join(
+            || self.catalog.file(network, parent.shard, filed),
+            || Signing::of(&frames, &requests).seal(salt),
+        );
+        let roots = self.roots();
         let entries = BlockEntries { roots: Roots::Format2(roots), extracts, leaves, memos, salt };
         (Decisions { list, tree, requests, frames, entries, filing }, roots)
     }

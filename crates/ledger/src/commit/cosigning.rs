@@ -10,7 +10,6 @@ use tallyport_protocol::{Digest, Inputs, Message, Network, ShardId, SignedReques
 use super::Execution;
 
 /// The requests of a block that bear signatures, each with its [unsigned leg](SignedRequest::unsigned_leg) once that is known.
-#[derive(Default)]
 pub(crate) struct Cosigned<'a> {
     /// In the order of execution.
     requests: Vec<(&'a SignedRequest, OnceLock<Option<u16>>)>,
@@ -44,8 +43,9 @@ impl Execution<'_> {
     /// The first debit here whose payer has not signed `digest`, which must be the body's.
     pub(super) fn unsigned_leg(&self, signed: &SignedRequest, digest: &Digest) -> Option<u16> {
         let check = || signed.unsigned_leg(self.network, self.shard, digest);
-        let Some(&place) = self.cosigned.places.get(&address(signed)) else { return check() };
-        let known = &self.cosigned.requests[place].1;
+        let Some(cosigned) = self.cosigned.get() else { return check() };
+        let Some(&place) = cosigned.places.get(&address(signed)) else { return check() };
+        let known = &cosigned.requests[place].1;
         known.get().copied().unwrap_or_else(|| {
             let leg = check();
             _ = known.set(leg);

@@ -72,6 +72,8 @@ mod room;
 mod standing;
 mod supply;
 
+use std::sync::OnceLock;
+
 use tallyport_protocol::{
     Action, CooperativeId, Decision, Delivery, Digest, Frame, Header, Inputs, Memo, Message,
     Network, OnceState, Outcome, Parties, Posting, Reason, Refusal, Request, RequestId, RequestKey,
@@ -127,8 +129,8 @@ pub(crate) struct Execution<'a> {
     pub daybook: Daybook<'a>,
     /// What its closes would otherwise each search the books for.
     pub closes: Closes,
-    /// The signatures that a worker checks ahead.
-    pub cosigned: &'a cosigning::Cosigned<'a>,
+    /// The signatures that a worker checks ahead, once it has listed them.
+    pub cosigned: &'a OnceLock<cosigning::Cosigned<'a>>,
     /// How soon voters must have it.
     pub shelf_life: ShelfLife,
 }

@@ -81,6 +81,11 @@ impl Books {
         requests: impl Iterator<Item = &'a Request>,
         with_records: bool,
     ) {
+        // A pass over a heavy block's requests is dear, and most shards have no key.
+        if self.cooperatives.iter().flat_map(|own| &own.added.once).all(|it| it.records.is_empty())
+        {
+            return;
+        }
         let keys = requests.filter_map(|request| {
             let once = request.once.as_deref()?;
             let own = self.cooperatives.get(network.slot(shard, request.key.submitter)?)?;
