@@ -28,7 +28,7 @@ One shard on four cores of a quiet virtual EPYC, four gateways on two more, and 
     LENGTH=6 ACCOUNTS=3200 REPLICA_CORES=0,1,2,3 GATEWAY_CORES=4,5 LOAD_CORES=8,9,10,11 python3 journal/scripts/readers/readers.py 16000 30 \
         none:0 account:300:32 statement:1000:32 balance:40000:512 old:1000 old:8000:1000 missing:3000:1000
 
-"Before" is eb55f895. "After" is 894dbbab with [an unfinished patch](unfinished/past-entries-off-the-core.patch), which changes only how past entries are read, and so the rows marked *.
+"Before" is eb55f895. "After" is 894dbbab with a patch that was never merged, which changes only how past entries are read, and so the rows marked *.
 
 | Reads offered | Answered a second: before | After | Own payers' p99 in ms: before | After |
 |---|--:|--:|--:|--:|
@@ -61,6 +61,16 @@ A lookup costs the replicas 1.0 to 1.3 ms with blocks of several hundred decisio
 So a lookup still reads 1 MiB. From a bucket, 1,000 a second are 1 GB/s among seven replicas. That was not measured.
 
 **A statement of one account** follows its links, one read for each entry. Each read brings a whole extract of up to 256 entries and a certificate, and costs the gateway about 1 ms. At 75 entries, 100 statements a second are 7,500 such reads, and their certificates alone would fill a core. Reaching that takes a new message with single entries, proved by the catalog's chain and not by a certificate each.
+
+That patch checked past entries outside the client core's lock, and had 14 reads under way at all replicas where there are 4. It is `journal/unfinished/past-entries-off-the-core.patch` in fe1803e4c, and was dropped. It gave 13 statements a second for 6 to 11, had no test, and conflicts with reading a former home's entries.
+The same history was read again at 7cee1f0d, three times for each row, on a machine whose load was about 100. 300 statements a second were offered:
+
+| The gateway's cache | Answered a second | p99 in ms | CPU for each: gateway | Replicas |
+|---|--:|--:|--:|--:|
+| 1,000 entries | 4, 4, 4 | 5,360 to 5,620 | About 40 ms | 40 to 60 ms |
+| The default, which had them all | 301, 300, 300 | 53 to 69 | 1.1 ms | Too little to measure |
+
+So more reads at once could give about 25 a second for a gateway's core, and only the new message could give 100. The goal is met once a gateway has copied the entries, and is missed for a new gateway and for history beyond its cache.
 
 ## History as bytes: not built
 
