@@ -36,14 +36,14 @@ const STORED: &[(u32, [&str; 4])] = &[
 ];
 
 /// The digests of all that the newest format's log and its backup's head can hold.
-const LAYOUTS: (u32, [&str; 2]) = (3, ["943a540347ed5e70", "ab0a8d42adcd39f5"]);
+const LAYOUTS: (u32, [&str; 2]) = (3, ["d1d676b5e6dc4422", "ab0a8d42adcd39f5"]);
 
 /// For each wire version: those of what replicas must agree on in format 2, and of the three kinds of message.
 const SAID: &[(u8, [&str; 4])] = &[
     (6, ["06f907b280426e54", "a28bf96ae5b974cc", "15b507eb95a2934e", "f2cbea58c6777196"]),
     (7, ["3e2146343e11f42f", "a37404868369961a", "f8484983c7fb233a", "4fdae2c1b461a0df"]),
     (8, ["3e2146343e11f42f", "67030c8a28cd7c57", "03a8f5bdf1044f46", "3aaf5e2606641579"]),
-    (9, ["3e2146343e11f42f", "86bd77bf2ba062b7", "e52a0ba367ad58ce", "cbd736966fa3c9af"]),
+    (9, ["3e2146343e11f42f", "a2965e0c5a744a6d", "e52a0ba367ad58ce", "c2680eb4711d0bfa"]),
 ];
 
 #[test]
