@@ -49,7 +49,7 @@ pub use crate::{
     forecast::Forecast,
     ids::Admission,
     moving::{CopyProgress, MoveProgress},
-    snapshot::{Frozen, SnapshotError},
+    snapshot::{Checked, Frozen, SnapshotError},
 };
 use crate::{
     accounts::{Changes, Table},

@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc};
 
-use borsh::BorshSerialize;
+use borsh::{BorshSerialize, Budget};
 use tallyport_protocol::{
     DecodeError, Header, Network, RequestId, catalog, decode_within,
     format::{self, LaterFormat},
@@ -11,7 +11,7 @@ use tallyport_protocol::{
 
 use crate::{
     Ledger,
-    accounts::{FrozenRegister, Register, Table},
+    accounts::{FrozenRegister, Register, StoredRegister, StoredTable, Table},
     amending::after_resume,
     books::{Books, Stored},
     ids::{self, Queue, Used},
@@ -47,7 +47,7 @@ impl Frozen {
         self.encode(prefix).expect("writing to memory cannot fail")
     }
 
-    /// It is measured first, so that it is never copied.
+    /// It has room for the worst case, so that it is never copied. What it leaves untouched takes no memory.
     fn encode(self, prefix: &impl BorshSerialize) -> io::Result<Vec<u8>> {
         let first = (prefix, self.registers.len() as u32);
         let rekeys = Vec::from_iter(self.next_network.rekeys().iter());
@@ -56,17 +56,53 @@ impl Frozen {
         let executed = self.next_network.epochs().find(is_executed).expect("a resume continues it");
         let last = (&self.books, &self.ids, rekeys, executed.amendments_after(0));
         let last = (last, self.books.additions());
-        let lengths = self.registers.iter().map(FrozenRegister::encoded_bytes);
+        let lengths = self.registers.iter().map(FrozenRegister::most_bytes);
         let lengths = lengths.chain([borsh::object_length(&(first, &last))]);
         let mut bytes = Vec::with_capacity(lengths.sum::<io::Result<_>>()?);
         first.serialize(&mut bytes)?;
-        self.registers.into_iter().try_for_each(|register| register.append_to(&mut bytes))?;
+        let is_packed = self.books.has_format_3;
+        self.registers.into_iter().try_for_each(|it| it.append_to(is_packed, &mut bytes))?;
         last.serialize(&mut bytes)?;
         Ok(bytes)
     }
 }
 
+/// A snapshot that is known to be true. Its accounts are still in its bytes.
+pub struct Checked<'a> {
+    /// It has no accounts yet.
+    ledger: Ledger,
+    accounts: StoredTable<'a>,
+}
+
+impl Checked<'_> {
+    /// The header that it is true to.
+    pub fn header(&self) -> &Header {
+        self.ledger.header()
+    }
+
+    /// The network as of that block's epoch.
+    pub fn network(&self) -> &Arc<Network> {
+        self.ledger.network()
+    }
+
+    /// Builds the state.
+    pub fn into_ledger(self) -> Ledger {
+        Ledger { accounts: self.accounts.into_table(), ..self.ledger }
+    }
+}
+
 impl Ledger {
+    /// Becomes another state. The accounts of the two are never in memory together.
+    pub fn replace(&mut self, Checked { ledger, accounts }: Checked<'_>) {
+        *self = ledger;
+        self.accounts = accounts.into_table();
+    }
+
+    /// How many accounts it has, closed ones included.
+    pub fn account_count(&self) -> u64 {
+        self.accounts.summaries().iter().map(|it| u64::from(it.account_count)).sum()
+    }
+
     /// The state after the latest final block, without its header.
     pub fn snapshot(&self) -> Vec<u8> {
         self.freeze().snapshot_after(&())
@@ -107,13 +143,26 @@ impl Ledger {
         snapshot: &[u8],
         room_bytes: usize,
     ) -> Result<Self, SnapshotError> {
+        Self::check(known, header, snapshot, room_bytes).map(Checked::into_ledger)
+    }
+
+    /// The first half of that. The room is for what a false snapshot could take, which leaves out the accounts' rows.
+    pub fn check(
+        known: Arc<Network>,
+        header: Header,
+        mut snapshot: &[u8],
+        room_bytes: usize,
+    ) -> Result<Checked<'_>, SnapshotError> {
         format::check(header.format())?;
+        let budget = &mut Budget::from_bytes(room_bytes);
+        let registers = StoredRegister::read_all(&mut snapshot, header.has_format_3(), budget);
+        let (registers, room_bytes) =
+            (registers.map_err(DecodeError::from)?, budget.remaining_bytes());
         let (state, additions) = match header.has_format_3() {
             true => decode_within(snapshot, room_bytes).map(|(it, added)| (it, Some(added)))?,
             false => (decode_within(snapshot, room_bytes)?, None),
         };
-        let (registers, stored, ids, amendments): (Vec<Register>, Stored, Vec<Vec<RequestId>>, _) =
-            state;
+        let (stored, ids, amendments): (Stored, Vec<Vec<RequestId>>, _) = state;
         let [network, next_network] =
             stored.books.amending.restore(&known, amendments).ok_or(SnapshotError::Mismatch)?;
         // Hashing takes memory too, so the lengths that the manifest fixes come first.
@@ -131,7 +180,8 @@ impl Ledger {
         if roots.digest() != header.books {
             return Err(SnapshotError::Mismatch);
         }
-        let (accounts, heads) = (Table::new(registers), books.heads());
+        let (accounts, heads) =
+            (StoredTable::hash(registers).ok_or(SnapshotError::Mismatch)?, books.heads());
         let residents = books.residents(network.slots(header.shard), accounts.summaries());
         if residents.root() != header.residents || heads.root() != header.streams {
             return Err(SnapshotError::Mismatch);
@@ -139,17 +189,18 @@ impl Ledger {
         let ids = ids.into_iter().zip(&books.ids).map(|(ids, tally)| Used::restore(ids, tally));
         let ids = ids.collect::<Option<_>>().ok_or(SnapshotError::Mismatch)?;
         let next_network = after_resume(&known, &header, next_network);
-        Ok(Self {
+        let ledger = Self {
             known,
             network,
             next_network,
             header,
-            accounts,
+            accounts: Table::new(Vec::new()),
             ids,
             books,
             roots,
             residents,
             heads,
-        })
+        };
+        Ok(Checked { ledger, accounts })
     }
 }

@@ -13,11 +13,11 @@ use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Amount, CooperativeId, Inputs, Keyring, Leg, Manifest,
     Network, Once, OnceName, OnceTable, OpeningBalances, Request, RequestId, Rules, ShardId,
-    SignedRequest, Transfer, Verified,
+    SignedRequest, Transfer, Verified, usual_room,
 };
 
 const MOST_MEMORY_BYTES: f64 = 50.0;
-const MOST_SNAPSHOT_BYTES: f64 = 41.0;
+const MOST_SNAPSHOT_BYTES: f64 = 19.0;
 
 const NOW_MS: u64 = 1_800_000_000_000;
 
@@ -82,6 +82,21 @@ fn an_imported_account_takes_at_most_50_bytes() {
             check(&format!("imported, {name}"), count, imported(&members).0, imported(&[]).0);
         }
     }
+}
+
+#[test]
+fn a_jump_to_a_snapshot_takes_under_half_as_much_memory_again_as_the_state() {
+    let members = Vec::from_iter(1..1_000_003);
+    let (source, mut ledger) = (imported(&members).0, imported(&members[1..]).0);
+    let (snapshot, state_bytes) = (source.snapshot(), 24 * members.len() as u64);
+    let jump = allocation_counter::measure(|| {
+        let (network, header) = (source.network().clone(), source.header().clone());
+        ledger.replace(
+            Ledger::check(network, header, &snapshot, usual_room(snapshot.len())).unwrap(),
+        );
+    });
+    assert!(jump.bytes_max + (snapshot.len() as u64) < state_bytes / 2, "{jump:?}");
+    assert!(ledger.accounts().eq(source.accounts()));
 }
 
 /// The freezes are all aborted, and leave as many ids to remember as the opens do.

@@ -104,6 +104,21 @@ impl Domain {
         })
     }
 
+    /// The [hash](Self::hash) of a list, which is never in memory whole.
+    pub(crate) fn hash_list(&self, items: impl ExactSizeIterator<Item: BorshSerialize>) -> Digest {
+        let (mut hasher, mut buffer) = (blake3::Hasher::new_keyed(&self.0), Vec::new());
+        append(&(items.len() as u32), &mut buffer);
+        for item in items {
+            append(&item, &mut buffer);
+            if buffer.len() >= 64 << 10 {
+                let whole_blocks = buffer.len() - buffer.len() % BLOCK_LEN;
+                hasher.update(buffer.drain(..whole_blocks).as_slice());
+            }
+        }
+        append_padded(&(), &mut buffer);
+        Digest(hasher.update(&buffer).finalize().into())
+    }
+
     /// The [hash](Self::hash) of each value.
     pub fn hash_each<T: BorshSerialize>(&self, values: impl IntoIterator<Item = T>) -> Vec<Digest> {
         let mut digests = Vec::new();
@@ -274,4 +289,18 @@ fn append_padded(value: &(impl BorshSerialize + ?Sized), buffer: &mut Vec<u8>) -
     append(value, buffer);
     buffer.resize(buffer.len().next_multiple_of(BLOCK_LEN), 0);
     start..buffer.len()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_list_hashes_alike_whole_and_in_pieces() {
+        let domain = Domain::new("test");
+        for count in [0, 1, 3, 3_277, 6_556, 20_000] {
+            let list = Vec::from_iter((0..count).map(|it: u32| (it, u128::from(it) * 7)));
+            assert_eq!(domain.hash_list(list.iter()), domain.hash(&list), "{count}");
+        }
+    }
 }

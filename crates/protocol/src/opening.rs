@@ -111,9 +111,12 @@ impl OpeningBalances {
         };
         let parse =
             |it: [&str; 2]| Some((it[account].parse().ok()?, Amount(it[balance].parse().ok()?)));
-        let balances = lines
-            .map(|(number, line)| cells(line).and_then(parse).ok_or(OpeningError::Syntax(number)));
-        Ok(Self { inheritance, ..Self::new(balances.collect::<Result<_, _>>()?)? })
+        // A list that grew by doubling would briefly be there twice.
+        let mut balances = Vec::with_capacity(text.bytes().filter(|&it| it == b':').count());
+        for (number, line) in lines {
+            balances.push(cells(line).and_then(parse).ok_or(OpeningError::Syntax(number))?);
+        }
+        Ok(Self { inheritance, ..Self::new(balances)? })
     }
 
     /// The file for a network's folder.
@@ -154,7 +157,7 @@ impl OpeningBalances {
     /// What a manifest says of these balances.
     pub fn opening(&self) -> Opening {
         let lines = self.balances.iter().map(|(account, balance)| (Lasting(account), balance));
-        let digest = BALANCES.hash(&Vec::from_iter(lines));
+        let digest = BALANCES.hash_list(lines);
         let Some(keys) = &self.inheritance else {
             return Opening::Imported { digest, total: self.total };
         };

@@ -14,6 +14,7 @@ mod forest;
 mod opening;
 mod register;
 mod rows;
+mod stored;
 mod view;
 mod workspace;
 
@@ -28,6 +29,7 @@ use self::forest::{Forest, Rehashed};
 pub use self::opening::GenesisError;
 pub(crate) use self::{
     register::{FrozenRegister, Register},
+    stored::{StoredRegister, StoredTable},
     view::View,
     workspace::Workspace,
 };
@@ -95,16 +97,30 @@ impl Table {
     /// Hashes whole registers.
     pub fn new(registers: Vec<Register>) -> Self {
         let page_trees = Forest::new(registers.iter().map(|it| Page::leaves(it.pages())));
-        let index_leaves = |it: &Register| it.index().iter().map(IndexPage::leaf).collect();
-        let index_trees = Forest::new(registers.iter().map(index_leaves));
-        let summaries = Vec::from_iter(registers.iter().enumerate().map(|(slot, it)| Summary {
-            index: index_trees.root(slot),
-            accounts: page_trees.root(slot),
-            account_count: it.account_count(),
-            total: it.total(),
-            index_pages: it.index().len() as u32,
-        }));
-        Self { registers, page_trees, index_trees, summaries }
+        let parts = registers.iter().map(|it| (it.index(), it.account_count(), it.total()));
+        let table = Self::without_registers(page_trees, parts);
+        Self { registers, ..table }
+    }
+
+    /// The rest of a table, given each register's index, count of accounts and total.
+    fn without_registers<'a>(
+        page_trees: Forest,
+        parts: impl Iterator<Item = (&'a [IndexPage], u32, u64)> + Clone,
+    ) -> Self {
+        let index_leaves =
+            |(index, ..): (&[IndexPage], _, _)| index.iter().map(IndexPage::leaf).collect();
+        let index_trees = Forest::new(parts.clone().map(index_leaves));
+        let summaries =
+            Vec::from_iter(parts.enumerate().map(|(slot, (index, account_count, total))| {
+                Summary {
+                    index: index_trees.root(slot),
+                    accounts: page_trees.root(slot),
+                    account_count,
+                    total,
+                    index_pages: index.len() as u32,
+                }
+            }));
+        Self { registers: Vec::new(), page_trees, index_trees, summaries }
     }
 
     pub fn registers(&self) -> &[Register] {

@@ -1,8 +1,7 @@
 //! One cooperative's accounts and their index, as of a final block.
 
-use std::{collections::BTreeMap, hint::black_box, io, sync::Arc};
+use std::{collections::BTreeMap, hint::black_box, sync::Arc};
 
-use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 use tallyport_protocol::{
     Account, AccountStatus, Amount, EncodedPage, EntryLink, IndexPage, PAGE_ACCOUNTS, Page,
 };
@@ -38,24 +37,14 @@ const STATUSES: [AccountStatus; 5] = {
 };
 const HAS_HOLD: u64 = 8;
 
-/// The length of an account's encoding.
-const ACCOUNT_BYTES: usize = size_of::<Account>();
+/// An account's [encoding](Account::to_bytes): its balance, what is held, and its last entry over its status.
+pub(super) type Words = [u64; 3];
 
-/// The [encoding](Account::to_bytes) of the account in a row. Without a hold, the row's words are in it as they are.
+/// The words of the account in a row. Without a hold, the row's own are among them as they are.
 #[inline]
-fn encoded(
-    row: u32,
-    value @ [balance, rest]: Row,
-    holds: &BTreeMap<u32, Amount>,
-) -> [u8; ACCOUNT_BYTES] {
-    if rest & HAS_HOLD != 0 {
-        return account(row, value, holds).to_bytes();
-    }
-    [balance, 0, rest]
-        .map(u64::to_le_bytes)
-        .as_flattened()
-        .try_into()
-        .expect("they are three words")
+fn words(row: u32, [balance, rest]: Row, holds: &BTreeMap<u32, Amount>) -> Words {
+    let held = if rest & HAS_HOLD == 0 { None } else { holds.get(&row) };
+    [balance, held.map_or(0, |it| it.0), rest & !HAS_HOLD]
 }
 
 #[inline]
@@ -72,28 +61,39 @@ fn account(row: u32, [balance, rest]: Row, holds: &BTreeMap<u32, Amount>) -> Acc
 impl Register {
     /// A register of these accounts, which ascend by their numbers.
     pub fn new(accounts: impl Iterator<Item = (u64, Account)>) -> Self {
-        let mut rows = Vec::new();
+        let mut register = Self::default();
+        register.reserve(accounts.size_hint().0 as u32);
         let index = IndexPage::of_all(accounts.map(|(member, account)| {
-            rows.push(account);
+            register.set(register.account_count(), account);
             member
         }));
-        Self::of(rows, index)
+        register.with_index(index)
     }
 
-    fn of(accounts: Vec<Account>, mut index: Vec<IndexPage>) -> Self {
+    /// A register of these rows, which must be true accounts.
+    pub(super) fn of_words(rows: impl Iterator<Item = Words>, index: Vec<IndexPage>) -> Self {
+        let mut holds = BTreeMap::new();
+        let rows = Rows::from_iter(rows.enumerate().map(|(row, [balance, held, rest])| {
+            if held == 0 {
+                return [balance, rest];
+            }
+            holds.insert(row as u32, Amount(held));
+            [balance, rest | HAS_HOLD]
+        }));
+        Self { rows, holds, ..Self::default() }.with_index(index)
+    }
+
+    fn with_index(self, mut index: Vec<IndexPage>) -> Self {
         index.shrink_to_fit();
         let ranges = index.iter().map(IndexPage::lowest).zip(0..).collect();
-        let rows = accounts.iter().map(|_| Row::default()).collect();
-        let mut register = Self { rows, holds: BTreeMap::new(), index: Arc::new(index), ranges };
-        accounts.into_iter().zip(0..).for_each(|(account, row)| register.set(row, account));
-        register
+        Self { index: Arc::new(index), ranges, ..self }
     }
 
     pub fn account_count(&self) -> u32 {
         self.rows.count()
     }
 
-    /// The sum of the balances, which wraps only in a forged snapshot.
+    /// The sum of the balances.
     pub fn total(&self) -> u64 {
         self.rows.iter().fold(0, |sum, [balance, _]| sum.wrapping_add(balance))
     }
@@ -136,7 +136,8 @@ impl Register {
     pub fn encoded_page(&self, number: usize) -> EncodedPage {
         std::array::from_fn(|offset| {
             let row = (number * PAGE_ACCOUNTS + offset) as u32;
-            encoded(row, self.rows.get(row), &self.holds)
+            let words = words(row, self.rows.get(row), &self.holds).map(u64::to_le_bytes);
+            words.as_flattened().try_into().expect("they are three words")
         })
     }
 
@@ -179,35 +180,17 @@ impl Register {
 }
 
 impl FrozenRegister {
-    /// The length of what it [appends](Self::append_to). That is at most 41 bytes for an account.
-    pub fn encoded_bytes(&self) -> io::Result<usize> {
-        let count = self.rows.count();
-        Ok(borsh::object_length(&(count, &self.index))? + count as usize * ACCOUNT_BYTES)
+    pub(super) fn count(&self) -> u32 {
+        self.rows.count()
     }
 
-    /// Appends a list of its accounts by row, and a list of its index pages.
-    pub fn append_to(self, out: &mut Vec<u8>) -> io::Result<()> {
-        let Self { rows, holds, index } = self;
-        rows.count().serialize(out)?;
-        let start = out.len();
-        out.resize(start + rows.count() as usize * ACCOUNT_BYTES, 0);
-        let (places, _) = out[start..].as_chunks_mut::<ACCOUNT_BYTES>();
-        rows.read(|row, value| places[row as usize] = encoded(row, value, &holds));
-        index.serialize(out)
+    pub(super) fn index(&self) -> &[IndexPage] {
+        &self.index
     }
-}
 
-impl BorshDeserializeBounded for Register {
-    fn deserialize_bounded_alloc<R: io::Read>(
-        reader: &mut R,
-        budget: &mut Budget,
-    ) -> io::Result<Self> {
-        let (accounts, index) =
-            <(Vec<Account>, Vec<IndexPage>)>::deserialize_bounded_alloc(reader, budget)?;
-        // An empty page takes several times its bytes once it is hashed.
-        if index.len() > 1 + accounts.len() / (IndexPage::MAX_RUNS / 2) {
-            return Err(io::Error::other("an index has more pages than its accounts can fill"));
-        }
-        Ok(Self::of(accounts, index))
+    /// Hands over every account, by row, and returns the index.
+    pub(super) fn read(self, mut take: impl FnMut(Words)) -> Arc<Vec<IndexPage>> {
+        self.rows.read(|row, value| take(words(row, value, &self.holds)));
+        self.index
     }
 }

@@ -1,11 +1,11 @@
 //! A flat list that another thread can read as it was at some moment, while this one goes on changing it.
 //!
 //! The reader shares the list's memory, and may see any mixture of old and new. For as long as it reads, the writer
-//! keeps the first value of each row that it overwrites, and the reader puts those back at the end. So
+//! keeps the first value of each row that it overwrites, and the reader puts those back in each run of rows that it has copied. So
 //! [freezing](Rows::freeze) copies nothing, and costs the writer only for the rows that it changes meanwhile.
 
 use std::{
-    mem,
+    collections::BTreeMap,
     sync::{
         Arc, Weak,
         atomic::{
@@ -15,7 +15,6 @@ use std::{
     },
 };
 
-use foldhash::HashMap;
 use parking_lot::Mutex;
 
 pub(super) type Row = [u64; 2];
@@ -24,7 +23,10 @@ type Cell = [AtomicU64; 2];
 
 /// What the rows that have been overwritten were. A row is overwritten only after it has been put here, under
 /// the lock. So whoever takes the lock after reading a row finds it here, unless it had not changed.
-type Overwritten = Mutex<HashMap<u32, Row>>;
+type Overwritten = Mutex<BTreeMap<u32, Row>>;
+
+/// A reader copies so many rows, and then takes the lock once.
+const RUN_ROWS: usize = 4_096;
 
 #[derive(Default)]
 pub(super) struct Rows {
@@ -104,12 +106,17 @@ impl FrozenRows {
         self.count
     }
 
-    /// Hands over each row with its number. Some come twice, and then only the second is true.
+    /// Hands over each row with its number, in order.
     pub fn read(self, mut take: impl FnMut(u32, Row)) {
-        (0..self.count).zip(&*self.cells).for_each(|(row, cell)| take(row, load(cell)));
-        let overwritten = mem::take(&mut *self.overwritten.lock());
-        let old = overwritten.into_iter().filter(|&(row, _)| row < self.count);
-        old.for_each(|(row, value)| take(row, value));
+        let (runs, mut copy) = (self.cells[..self.count as usize].chunks(RUN_ROWS), Vec::new());
+        for (first, run) in (0..self.count).step_by(RUN_ROWS).zip(runs) {
+            copy.extend(run.iter().map(load));
+            let rows = first..first + run.len() as u32;
+            for (row, &old) in self.overwritten.lock().range(rows.clone()) {
+                copy[(row - first) as usize] = old;
+            }
+            rows.zip(copy.drain(..)).for_each(|(row, value)| take(row, value));
+        }
     }
 }
 
@@ -124,18 +131,18 @@ mod tests {
 
     #[test]
     fn a_reader_sees_the_rows_as_they_were_although_they_change_and_grow_as_it_reads() {
-        let mut rows = Rows::from_iter((0..100).map(|it| [it; 2]));
-        rows.set(100, [100; 2]);
-        let (before, frozen) = (Vec::from_iter(rows.iter()), rows.freeze());
-        let mut seen = vec![[0; 2]; 101];
+        let count = 3 * RUN_ROWS as u32 + 1;
+        let mut rows = Rows::from_iter((1..count).map(|it| [it.into(); 2]));
+        rows.set(count - 1, [100; 2]);
+        let (before, frozen, mut seen) = (Vec::from_iter(rows.iter()), rows.freeze(), Vec::new());
         frozen.read(|row, value| {
-            seen[row as usize] = value;
-            rows.set((row * 37 + 1) % 101, [7; 2]);
+            seen.push(value);
+            rows.set((row * 37 + 1) % count, [7; 2]);
             if row % 4 == 0 {
                 rows.set(rows.count(), [8; 2]);
             }
         });
         assert_eq!(seen, before);
-        assert_eq!([rows.get(100), rows.get(101)], [[7; 2], [8; 2]]);
+        assert_eq!([rows.get(count - 1), rows.get(count)], [[7; 2], [8; 2]]);
     }
 }

@@ -1,7 +1,9 @@
 //! A snapshot is the whole state, and a header accepts exactly one.
 
+use std::ops::Range;
+
 use tallyport_ledger::{Ledger, SnapshotError};
-use tallyport_protocol::{Account, Ticket, encode};
+use tallyport_protocol::{Ticket, encode};
 
 use crate::harness::{World, with_standing_votes};
 
@@ -109,14 +111,31 @@ fn a_snapshot_of_another_height_or_shard_is_refused() {
 #[test]
 fn a_snapshot_padded_with_an_unknown_account_is_refused() {
     let world = World::new();
-    let mut snapshot = world.ledgers[0].snapshot();
-    let (empty, rows) = (encode(&Account::default()), 10);
-    // It starts with the number of registers, and then the first one's number of rows.
-    assert_eq!(usize::from(snapshot[4]), rows);
+    let (mut snapshot, shapes, values) = with_first_rows(&world);
     snapshot[4] += 1;
-    let end = 8 + rows * empty.len();
-    snapshot.splice(end..end, empty);
+    // Its balance is one byte of zero, and its status a flipped bit.
+    snapshot.splice(values.end..values.end, [0, 1]);
+    snapshot.insert(shapes.end, 0x10);
     assert!(matches!(restore(&world, &snapshot), Err(SnapshotError::Mismatch)));
+}
+
+/// A new world's snapshot, and where the first register's shapes and values are. Each value is a balance of one byte.
+fn with_first_rows(world: &World) -> (Vec<u8>, Range<usize>, Range<usize>) {
+    let snapshot = world.ledgers[0].snapshot();
+    // It starts with the number of registers, and then the first one's number of rows.
+    assert_eq!(snapshot[4..28], [&[10, 0, 0, 0][..], &[0; 10], &[100; 10]].concat());
+    (snapshot, 8..18, 18..28)
+}
+
+#[test]
+fn a_snapshot_whose_accounts_are_true_but_not_packed_tightly_is_refused() {
+    let world = World::new();
+    for (shape, zeros) in [(0x01, 1), (0x08, 8), (0x10, 1), (0x80, 8), (0xf0, 8)] {
+        let (mut snapshot, shapes, values) = with_first_rows(&world);
+        snapshot[shapes.end - 1] = shape;
+        snapshot.splice(values.end..values.end, vec![0; zeros]);
+        assert!(matches!(restore(&world, &snapshot), Err(SnapshotError::Mismatch)), "{shape:x}");
+    }
 }
 
 #[test]

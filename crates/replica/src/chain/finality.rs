@@ -5,7 +5,7 @@
 
 use std::{mem, sync::Arc};
 
-use tallyport_ledger::{Decisions, Ledger};
+use tallyport_ledger::{Checked, Decisions};
 use tallyport_protocol::{
     Block, Certificate, Certified, Digest, Finality, Header, Jump, catalog::Filing, term::Rank,
 };
@@ -157,12 +157,12 @@ impl Chain {
     }
 
     /// Jumps to a verified snapshot. It is higher than the tip, unless that [yields](Self::yields_to) to it.
-    pub fn install(&mut self, ledger: Ledger, certificate: Certificate) {
+    pub fn install(&mut self, snapshot: Checked<'_>, certificate: Certificate) {
         assert!(
-            Rank::of(ledger.header()) > Rank::of(self.tip()),
+            Rank::of(snapshot.header()) > Rank::of(self.tip()),
             "a snapshot would undo final blocks"
         );
-        self.ledger = ledger;
+        self.ledger.replace(snapshot);
         self.logged.clear();
         self.unproved.clear();
         self.move_tip(certificate);

@@ -286,6 +286,6 @@ impl Node {
     fn ask_for_state(&mut self, peer: u8, min_height: u64) {
         let Self { host, post, chain, sync, .. } = self;
         post.deliver(sync.ask_for_custody(chain, peer));
-        post.deliver(sync.on_pruned(min_height, peer, host.clock.elapsed()));
+        post.deliver(sync.on_pruned(chain, min_height, peer, host.clock.elapsed()));
     }
 }

@@ -1,8 +1,8 @@
 //! Snapshots, which let the log be pruned.
 //!
-//! A restart replays what came after the latest snapshot, so one is saved as soon as that is as long as the
-//! snapshot itself. The log is pruned as it grows, down to its newest *stretch*. That is twice as long, so that a
-//! peer can download a snapshot and still find the blocks after it. So the same few files are written over and over, which disks take far better than new ones.
+//! A restart replays what came after the latest snapshot, so one is saved as soon as that is [worth it](log_per_snapshot).
+//! The log is pruned as it grows, down to its newest *stretch*. That is twice a snapshot's length, so that a
+//! peer can download a snapshot and still find the blocks after it. A peer that is further behind would take longer to replay than to download. So the same few files are written over and over, which disks take far better than new ones.
 
 use std::time::Duration;
 
@@ -24,6 +24,12 @@ const PRUNINGS: u64 = 8;
 
 /// The pause between two tries of a snapshot that could not be read.
 const REREAD_PAUSE: Duration = Duration::from_secs(5);
+
+/// How much log a snapshot of this size is worth. A restart replays about 16 MiB a second, so the log is kept to three
+/// seconds' worth. But no state is written more than eight times as fast as its log.
+fn log_per_snapshot(size_bytes: u64) -> u64 {
+    size_bytes.min(48 << 20).max(size_bytes / 8)
+}
 
 pub(super) struct Checkpoints {
     /// Where the log goes on from the latest snapshot.
@@ -99,11 +105,11 @@ impl Storage {
     ) {
         let is_ahead = |it: Certified| it.header.height > chain.tip().height;
         if decode_first(&mut &*bytes).is_ok_and(is_ahead)
-            && let Some((ledger, certificate)) =
+            && let Some((state, certificate)) =
                 load_snapshot(host.network.latest(), host.me.shard, bytes, OWN_ROOM_BYTES, rng)
         {
-            tracing::info!(height = ledger.header().height, "the snapshot can be read again");
-            chain.install(ledger, certificate);
+            tracing::info!(height = state.header().height, "the snapshot can be read again");
+            chain.install(state, certificate);
             self.jumped(chain);
         }
     }
@@ -162,7 +168,7 @@ impl Storage {
                 cured,
                 stretch_bytes: least_bytes.max(2 * size_bytes),
                 // What was logged again must not make the next one due.
-                interval_bytes: relogged_bytes + least_bytes.max(size_bytes),
+                interval_bytes: relogged_bytes + least_bytes.max(log_per_snapshot(size_bytes)),
             })
         })
     }

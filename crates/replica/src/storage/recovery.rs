@@ -22,7 +22,7 @@ use tallyport_archive::{
     Archive,
     history::{History, Setup, Wants},
 };
-use tallyport_ledger::Ledger;
+use tallyport_ledger::{Checked, Ledger};
 use tallyport_net::Clock;
 use tallyport_protocol::{
     Certificate, Certified, Header, Network, ReplicaId, ShardId, decode_first, decode_within,
@@ -216,13 +216,16 @@ pub(crate) async fn replay(
     let resumed =
         saved.as_ref().and_then(|bytes| resumed_from_format_1(network, me.shard, bytes, rng));
     let saved = saved.filter(|bytes| !is_of_format_1(bytes));
-    let saved = saved.map(|bytes| load_snapshot(network, me.shard, &bytes, OWN_ROOM_BYTES, rng));
+    let saved = saved.map(|bytes| {
+        let (state, certificate) = load_snapshot(network, me.shard, &bytes, OWN_ROOM_BYTES, rng)?;
+        Some(Chain::new(state.into_ledger(), Some(certificate)))
+    });
     if matches!(saved, Some(None)) {
         tracing::warn!("the snapshot is damaged; the state will be fetched from peers");
     }
     let aftercare = Aftercare::open(disk, history).await?;
     let mut chain = match saved.flatten() {
-        Some((ledger, certificate)) => Chain::new(ledger, Some(certificate)),
+        Some(chain) => chain,
         None => match resumed.or(aftercare.term_start(network, me.shard, opening.as_ref(), rng)?) {
             Some(start) => Chain::begin_term(start),
             None => {
@@ -324,17 +327,17 @@ pub(crate) fn is_of_format_1(mut snapshot: &[u8]) -> bool {
 }
 
 /// Checks the file as it would a peer's snapshot, with so much memory for the state.
-pub(crate) fn load_snapshot(
+pub(crate) fn load_snapshot<'a>(
     network: &Arc<Network>,
     shard: ShardId,
-    mut bytes: &[u8],
+    mut bytes: &'a [u8],
     room_bytes: usize,
     rng: &mut impl CryptoRng,
-) -> Option<(Ledger, Certificate)> {
+) -> Option<(Checked<'a>, Certificate)> {
     let certified: Certified = decode_first(&mut bytes).ok()?;
     let header = Some(certified.header.clone()).filter(|it| it.shard == shard)?;
-    let ledger = Ledger::restore_within(network.clone(), header, bytes, room_bytes).ok()?;
+    let state = Ledger::check(network.clone(), header, bytes, room_bytes).ok()?;
     // Only its own amendments may name its signers.
-    certified.verify_in_term(ledger.network(), shard, rng).ok()?;
-    Some((ledger, certified.certificate))
+    certified.verify_in_term(state.network(), shard, rng).ok()?;
+    Some((state, certified.certificate))
 }

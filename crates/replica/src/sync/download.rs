@@ -4,7 +4,8 @@
 //! end, or one that is true and old. Each try therefore has a budget of time, bytes and memory. However it
 //! ends, that peer is passed over until more have tried than can be faulty. Only then do the budgets
 //! double, until this replica has caught up. No try holds up the next for more than a second: up to
-//! f + 1 run at once, so one of them is always free for a correct peer.
+//! f + 1 run at once, so one of them is always free for a correct peer. A replica that has many accounts already begins
+//! with as much more time and bytes, or every peer would make a snapshot in vain.
 //!
 //! A snapshot has no decisions, so some correct replica must execute each block and see it final,
 //! or its outcomes are lost. Three correct replicas have logged each final block. None of them jumps
@@ -53,6 +54,9 @@ const WARNING_PAUSE: Duration = Duration::from_secs(10);
 /// How long peers have to vouch for the blocks at risk, before a landmark will do.
 const VOUCHING_TIME: Duration = Duration::from_secs(2);
 
+/// A snapshot seldom has more for an account.
+const ACCOUNT_BYTES: u64 = 12;
+
 const MAX_DOUBLINGS: u32 = 7;
 const _: () = assert!(FIRST_BYTE_BUDGET << MAX_DOUBLINGS == MAX_SNAPSHOT_BYTES);
 
@@ -63,6 +67,8 @@ pub(super) struct Downloads {
     /// A bit for each peer that has had its turn in this round.
     tried: u8,
     doublings: u32,
+    /// How many more of the time and the bytes this replica's own state calls for.
+    scale: u32,
     /// The decision up to which each peer has said that it holds all history beyond the tip.
     vouched: [u64; REPLICAS],
     /// When a jump was first refused for want of their word.
@@ -84,17 +90,25 @@ struct Download {
 }
 
 impl Downloads {
+    /// How many times the first budgets of time and bytes a try has.
+    fn budgets(&self) -> u32 {
+        1 << (self.scale + self.doublings).min(MAX_DOUBLINGS)
+    }
+
     /// Each repeat brings another copy, which a slow link has no room for. So this grows with the
     /// budgets, as far as it can without the peer letting go of its snapshot.
     fn patience(&self) -> Duration {
-        (FIRST_PATIENCE * (1 << self.doublings)).min(IDLE / 2)
+        (FIRST_PATIENCE * self.budgets()).min(IDLE / 2)
     }
 
     fn may_try(&self, peer: u8, now: Duration) -> bool {
         self.tried & (1 << peer) == 0
             && !self.current.contains_key(&peer)
             && self.current.len() <= FAULTS
-            && self.current.values().all(|download| download.began + HEAD_START <= now)
+            && self
+                .current
+                .values()
+                .all(|download| download.began + HEAD_START * (1 << self.scale) <= now)
     }
 
     fn refuse(&mut self, decisions: Range<u64>, now: Duration) {
@@ -178,13 +192,21 @@ impl Synchronizer {
     }
 
     /// Begins a try with a peer whose log does not reach back far enough, if it is that one's turn.
-    pub fn on_pruned(&mut self, min_height: u64, peer: u8, now: Duration) -> Option<Envelope> {
+    pub fn on_pruned(
+        &mut self,
+        chain: &Chain,
+        min_height: u64,
+        peer: u8,
+        now: Duration,
+    ) -> Option<Envelope> {
+        let likely_bytes = chain.ledger().account_count() * ACCOUNT_BYTES;
+        self.downloads.scale = likely_bytes.div_ceil(FIRST_BYTE_BUDGET).next_power_of_two().ilog2();
         if !self.downloads.may_try(peer, now) || !self.is_fetching() {
             return None;
         }
         let (start, deadline) = (
             ChunkRequest::Start { min_height },
-            now + FIRST_TIME_BUDGET * (1 << self.downloads.doublings),
+            now + FIRST_TIME_BUDGET * self.downloads.budgets(),
         );
         self.downloads.current.insert(
             peer,
@@ -231,6 +253,7 @@ impl Synchronizer {
         chunk: Chunk,
         rng: &mut impl CryptoRng,
     ) -> Option<Sequel> {
+        let most_bytes = FIRST_BYTE_BUDGET * u64::from(self.downloads.budgets());
         let download = self.downloads.current.get_mut(&peer)?;
         if download.certified.is_none() {
             // All who signed the block that a resume names are retired, but the council vouches for it.
@@ -255,8 +278,10 @@ impl Synchronizer {
             self.downloads.current.remove(&peer);
             return Some(Sequel::Nothing);
         }
-        let fits = chunk.total_bytes <= FIRST_BYTE_BUDGET << self.downloads.doublings;
-        fits.then_some(())?;
+        (chunk.total_bytes <= most_bytes).then_some(())?;
+        // A list that grew by doubling would briefly be there twice.
+        let rest = (chunk.total_bytes as usize).saturating_sub(download.bytes.len());
+        download.bytes.try_reserve(rest).ok()?;
         download.bytes.extend(chunk.bytes);
 
         let offset = download.bytes.len() as u64;
@@ -266,7 +291,7 @@ impl Synchronizer {
             return Some(Sequel::Ask(next));
         }
         let room_bytes = usual_room(download.bytes.len()) << self.downloads.doublings;
-        let ledger = Ledger::restore_within(
+        let state = Ledger::check(
             host.network.latest().clone(),
             header.clone(),
             &download.bytes,
@@ -274,7 +299,7 @@ impl Synchronizer {
         )
         .ok()?;
         tracing::info!(height = header.height, from = peer, "installed a snapshot");
-        chain.install(ledger, certificate.clone());
+        chain.install(state, certificate.clone());
         (self.downloads.refused, self.downloads.warned) = (None, None);
         self.downloads.end_turn(peer);
         Some(Sequel::Jumped)

@@ -64,8 +64,8 @@ impl AnyChain {
                 OldChain::load(network, shard, snapshot, room_bytes, rng)?.into(),
             ));
         }
-        let (ledger, certificate) = load_snapshot(network, shard, snapshot, room_bytes, rng)?;
-        Some(Self::Present(Chain::new(ledger, Some(certificate)).into()))
+        let (state, certificate) = load_snapshot(network, shard, snapshot, room_bytes, rng)?;
+        Some(Self::Present(Chain::new(state.into_ledger(), Some(certificate)).into()))
     }
 
     /// The contents of such a file, if the tip has a certificate.
