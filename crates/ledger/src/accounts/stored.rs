@@ -169,7 +169,8 @@ impl<'a> StoredRegister<'a> {
         is_packed: bool,
         budget: &mut Budget,
     ) -> io::Result<Vec<Self>> {
-        let count = u32::deserialize_bounded_alloc(bytes, budget)?;
+        let count = u32::deserialize_bounded_alloc(bytes, budget)? as usize;
+        budget.charge_array::<Self>(count)?;
         (0..count).map(|_| Self::read(bytes, is_packed, budget)).collect()
     }
 
@@ -182,7 +183,6 @@ impl<'a> StoredRegister<'a> {
         } else {
             StoredRows::Plain(take(count * ACCOUNT_BYTES)?.as_chunks().0)
         };
-        budget.charge_array::<Self>(1)?;
         budget.charge_array::<Digest>(count / PAGE_ACCOUNTS)?;
         let index = Vec::<IndexPage>::deserialize_bounded_alloc(bytes, budget)?;
         // An empty page takes several times its bytes once it is hashed.
