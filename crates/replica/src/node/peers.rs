@@ -256,7 +256,9 @@ impl Node {
 
     fn on_want_chain(&mut self, peer: u8, after: u64) {
         let Self { host, post, chain, storage, sync, admission, .. } = self;
-        let Some(answer) = sync.on_want_chain(chain, storage, post, peer, after) else { return };
+        let Some(answer) = sync.on_want_chain(host, chain, storage, post, peer, after) else {
+            return;
+        };
         let timed = admission.timed(Account::Peer(peer), Reach::Disk, host.clock.clone(), answer);
         self.chores.start(
             timed.map(move |(bill, sent)| sent.map(|()| Done::billed(bill, Done::ChainSent(peer)))),

@@ -2,7 +2,7 @@
 //!
 //! A restart replays what came after the latest snapshot, so one is saved as soon as that is [worth it](log_per_snapshot).
 //! The log is pruned as it grows, down to its newest *stretch*. That is twice a snapshot's length, so that a
-//! peer can download a snapshot and still find the blocks after it. A peer that is further behind would take longer to replay than to download. So the same few files are written over and over, which disks take far better than new ones.
+//! peer can download a snapshot and still find the blocks after it. So the same few files are written over and over, which disks take far better than new ones.
 
 use std::time::Duration;
 
@@ -118,6 +118,14 @@ impl Storage {
     /// promises more than the disk can keep.
     pub fn covers_the_state(&self) -> bool {
         self.checkpoints.borrowed.is_none()
+    }
+
+    /// Whether a peer that lacks the log from here on would catch up sooner by a snapshot. A byte of log takes
+    /// about twice as long to execute as a byte of a snapshot takes to fetch and check, and a little log is no trouble.
+    pub fn is_snapshot_quicker(&self, from: Position, limits: &Limits) -> bool {
+        let half_a_snapshot = self.checkpoints.stretch_bytes / 4;
+        self.log.end().bytes_since(from)
+            > half_a_snapshot.max(limits.snapshot_interval_bytes.saturating_mul(4))
     }
 
     /// Prunes the log, and returns the write of a snapshot if one is due. One that would end amnesia, or replace a handover, is due at once.

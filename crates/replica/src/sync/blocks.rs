@@ -1,4 +1,7 @@
 //! Fetching blocks that this replica missed.
+//!
+//! A peer that would catch up [sooner](Storage::is_snapshot_quicker) by a snapshot is invited to download one. It gets
+//! its blocks all the same, so it loses nothing if it may not jump, or if the download fails.
 
 use std::{iter, mem, sync::Arc, time::Duration};
 
@@ -25,6 +28,9 @@ const GRACE: Duration = Duration::from_millis(15);
 
 /// How long a peer has to answer before the next is asked. A late answer still counts.
 const PATIENCE: Duration = Duration::from_millis(60);
+
+/// The pause between answers while a large snapshot is on its way, which their execution would hold up.
+const DOWNLOAD_PAUSE: Duration = Duration::from_millis(500);
 
 /// An answer ends at the first certificate after this many bytes.
 const ANSWER_BYTES: usize = 1 << 20;
@@ -153,13 +159,16 @@ impl Synchronizer {
             }
             chain.add_bare(block, None, host.clock.elapsed());
         }
-        self.fetcher.due = Some(Duration::ZERO);
+        let is_paused = self.downloads.is_fetching_large();
+        self.fetcher.due =
+            Some(if is_paused { host.clock.elapsed() + DOWNLOAD_PAUSE } else { Duration::ZERO });
         lost_vote
     }
 
     /// Returns the work of reading and sending the final blocks after this height, if there is any.
     pub fn on_want_chain(
         &mut self,
+        host: &Host,
         chain: &Chain,
         storage: &Storage,
         post: &Post,
@@ -193,6 +202,9 @@ impl Synchronizer {
         if wanted.is_empty() && after < chain.tip().height {
             say_pruned(post, peer, storage.history());
             return None;
+        }
+        if wanted.first().is_some_and(|it| storage.is_snapshot_quicker(it.position, &host.limits)) {
+            say_pruned(post, peer, storage.history());
         }
 
         self.fetcher.answering[usize::from(peer)] = true;
@@ -261,7 +273,7 @@ pub(super) fn is_final(host: &Host, blocks: &[FinalBlock], rng: &mut impl Crypto
         && batch.verify(rng)
 }
 
-/// Tells a peer that it needs a snapshot, and what it may jump over.
+/// Tells a peer to take a snapshot, and what it may jump over.
 fn say_pruned(post: &Post, peer: u8, history: &History) {
     post.to_peers([peer], &PeerMessage::Custody(history.custody()));
     post.to_peers([peer], &PeerMessage::Pruned);

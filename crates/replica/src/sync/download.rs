@@ -1,4 +1,4 @@
-//! Fetching a snapshot, when peers' logs do not reach back far enough, or do not go on from a tip that is [superseded](Chain::is_superseded).
+//! Fetching a snapshot, when that is quicker than peers' logs, or they do not reach back far enough, or do not go on from a tip that is [superseded](Chain::is_superseded).
 //!
 //! A snapshot can only be checked when it is whole, so a liar could send one that is slow or has no
 //! end, or one that is true and old. Each try therefore has a budget of time, bytes and memory. However it
@@ -90,6 +90,11 @@ struct Download {
 }
 
 impl Downloads {
+    /// Whether a try is under way that may take more than the first budgets.
+    pub fn is_fetching_large(&self) -> bool {
+        self.scale > 0 && !self.current.is_empty()
+    }
+
     /// How many times the first budgets of time and bytes a try has.
     fn budgets(&self) -> u32 {
         1 << (self.scale + self.doublings).min(MAX_DOUBLINGS)
@@ -191,7 +196,7 @@ impl Synchronizer {
         repeats
     }
 
-    /// Begins a try with a peer whose log does not reach back far enough, if it is that one's turn.
+    /// Begins a try with a peer that has told this replica to take a snapshot, if it is that one's turn.
     pub fn on_pruned(
         &mut self,
         chain: &Chain,

@@ -1,6 +1,6 @@
 //! Snapshots between peers whose answers are slow to arrive, or bulky.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyport_ledger::{Ledger, SnapshotError};
 use tallyport_net::{Event, Peer};
@@ -9,7 +9,7 @@ use tallyport_protocol::{
     REPLICAS, ShardId, Side, Ticket, Verified, decode_first, encode,
     wire::{Chunk, ChunkRequest, ToClient, ToReplica},
 };
-use tallyport_replica::messages::PeerMessage;
+use tallyport_replica::{Limits, messages::PeerMessage};
 use tokio::time::{Instant, sleep_until};
 
 use crate::stage::{ME, START_MS, Stage};
@@ -137,4 +137,26 @@ async fn a_true_snapshot_that_outgrows_the_usual_room_is_installed_in_a_later_ro
     };
     stage.play(Duration::from_secs(10), peers).await;
     assert_eq!(tip(&mut stage).await, Some(certified));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_large_replica_lets_its_first_peer_send_a_large_snapshot() {
+    let mut stage = Stage::large(6_000_000, Limits::default()).await;
+    let certified = finalize_empty_block(&stage, &mut stage.genesis());
+    let chunk = Chunk { certified, total_bytes: 100 << 20, offset: 0, bytes: vec![0] };
+    let (mut makers, mut is_continued) = (BTreeSet::new(), false);
+    let peers = |peer, question| match question {
+        PeerMessage::WantChain(0) => Some(PeerMessage::Pruned),
+        PeerMessage::WantChunk(ChunkRequest::Start { .. }) => {
+            makers.insert(peer);
+            Some(PeerMessage::Chunk(Some(Box::new(chunk.clone()))))
+        }
+        PeerMessage::WantChunk(_) => {
+            is_continued = true;
+            None
+        }
+        _ => None,
+    };
+    stage.play(Duration::from_millis(1_900), peers).await;
+    assert_eq!((makers.len(), is_continued), (1, true));
 }

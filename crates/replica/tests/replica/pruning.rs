@@ -66,3 +66,28 @@ async fn what_is_kept_always_leads_from_the_snapshot_to_the_latest_blocks() {
     })
     .await;
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_peer_for_which_a_snapshot_is_quicker_is_invited_to_take_one_and_still_gets_its_blocks() {
+    // An account takes two bytes, so a snapshot is as long as half a stretch.
+    let limits = Limits {
+        snapshot_interval_bytes: STRETCH_BYTES / 64,
+        log_segment_bytes: STRETCH_BYTES / 16,
+        ..Limits::default()
+    };
+    let mut shard = Shard::join(Stage::large(STRETCH_BYTES as u32 / 4, limits).await).await;
+    let mut height = 0;
+    for _ in 0..STRETCH_VIEWS * 2 {
+        height = shard.play_view(Duration::ZERO).await.expect("nobody is late").height;
+    }
+    for (behind, is_far) in [(STRETCH_VIEWS / 8, false), (STRETCH_VIEWS / 2, true)] {
+        shard.stage.say(6, &PeerMessage::WantChain(height - behind));
+        let mut is_invited = false;
+        let blocks = shard.stage.hear(|answer| {
+            is_invited |= matches!(answer, PeerMessage::Pruned);
+            if let PeerMessage::Chain(blocks) = answer { Some(blocks) } else { None }
+        });
+        assert_eq!(blocks.await[0].0.header.height, height - behind + 1);
+        assert_eq!(is_invited, is_far, "{behind} blocks behind");
+    }
+}

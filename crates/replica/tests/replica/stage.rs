@@ -105,28 +105,33 @@ impl Stage {
 
     /// The same, from whatever is on this disk.
     pub fn start(disk: Arc<MemoryDisk>, round_trip_ms: u16, send_takes: Duration) -> Self {
-        Self::launch(disk, Limits::default(), 2, round_trip_ms, send_takes)
+        Self::launch(disk, Limits::default(), 8, round_trip_ms, send_takes)
     }
 
     /// A new replica with these limits.
     pub async fn limited(limits: Limits) -> Self {
+        Self::large(8, limits).await
+    }
+
+    /// The same, with so many accounts.
+    pub async fn large(accounts: u32, limits: Limits) -> Self {
         let disk = Arc::new(MemoryDisk::new());
         format(disk.clone(), &limits).await.unwrap();
-        Self::launch(disk, limits, 2, 0, Duration::ZERO)
+        Self::launch(disk, limits, accounts, 0, Duration::ZERO)
     }
 
     fn launch(
         disk: Arc<MemoryDisk>,
         limits: Limits,
-        cooperatives: u32,
+        accounts_per_cooperative: u32,
         round_trip_ms: u16,
         send_takes: Duration,
     ) -> Self {
-        let opening = Opening::Generated { accounts_per_cooperative: 8, balance: Amount(100) };
+        let opening = Opening::Generated { accounts_per_cooperative, balance: Amount(100) };
         let rng = &mut StdRng::seed_from_u64(0);
         // Forgotten ids leave no traces, or it would take too many to make a span.
-        let rules = Rules { id_limit: 1 << 19, ..Rules::new(2, 8) };
-        let (manifest, keyring) = Manifest::generate(2, cooperatives, opening, rules, 20_000, rng);
+        let rules = Rules { id_limit: 1 << 19, ..Rules::new(2, accounts_per_cooperative) };
+        let (manifest, keyring) = Manifest::generate(2, 2, opening, rules, 20_000, rng);
         let block_interval_ms = Timing::local(2).block_interval_ms.max((2 * round_trip_ms).into());
         let timing = Timing { block_interval_ms, ..Timing::for_round_trip(2, round_trip_ms) };
         let manifest = Manifest { timing, ..manifest };
