@@ -9,6 +9,7 @@ use tallyport_protocol::{
 use super::{
     put,
     rows::{FrozenRows, Row, Rows},
+    stored::encoded,
 };
 
 #[derive(Clone, Default)]
@@ -136,8 +137,7 @@ impl Register {
     pub fn encoded_page(&self, number: usize) -> EncodedPage {
         std::array::from_fn(|offset| {
             let row = (number * PAGE_ACCOUNTS + offset) as u32;
-            let words = words(row, self.rows.get(row), &self.holds).map(u64::to_le_bytes);
-            words.as_flattened().try_into().expect("they are three words")
+            encoded(words(row, self.rows.get(row), &self.holds))
         })
     }
 

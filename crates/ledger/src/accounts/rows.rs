@@ -90,7 +90,7 @@ impl Rows {
 
 impl FromIterator<Row> for Rows {
     fn from_iter<I: IntoIterator<Item = Row>>(rows: I) -> Self {
-        let cells = Arc::from_iter(rows.into_iter().map(|row| row.map(AtomicU64::new)));
+        let cells = Arc::from_iter(rows.into_iter().map(|[a, b]| [a.into(), b.into()]));
         Self { count: cells.len() as u32, cells, readers: Mutex::default() }
     }
 }

@@ -51,19 +51,31 @@ fn lengths(shape: u8) -> [u8; 3] {
 }
 
 fn values_length(shapes: &[u8]) -> usize {
-    shapes.iter().map(|&shape| usize::from(lengths(shape).iter().sum::<u8>())).sum()
+    shapes.iter().map(|&shape| lengths(shape)).map(|[a, b, c]| usize::from(a + b + c)).sum()
+}
+
+/// Reading a whole word and masking it needs no branch that could be mispredicted.
+#[inline]
+fn take(values: &mut &[u8], length: u8) -> u64 {
+    let word = match values.first_chunk() {
+        Some(&word) => u64::from_le_bytes(word),
+        None => values.iter().rfold(0, |word, &byte| word << 8 | u64::from(byte)),
+    };
+    *values = &values[length.into()..];
+    word & !u64::MAX.unbounded_shl(8 * u32::from(length))
+}
+
+#[inline]
+pub(super) fn encoded([balance, held, rest]: Words) -> [u8; ACCOUNT_BYTES] {
+    let words = [balance.to_le_bytes(), held.to_le_bytes(), rest.to_le_bytes()];
+    words.as_flattened().try_into().expect("they are three words")
 }
 
 /// Takes a row's values off the front of a list that has them.
 #[inline]
 fn unpack(shape: u8, values: &mut &[u8]) -> Words {
-    let [balance, held, rest] = lengths(shape).map(|length| {
-        // Reading a whole word and masking it needs no branch that could be mispredicted.
-        let word = values.first_chunk().copied();
-        let word = word.unwrap_or_else(|| std::array::from_fn(|it| *values.get(it).unwrap_or(&0)));
-        *values = &values[length.into()..];
-        u64::from_le_bytes(word) & !u64::MAX.unbounded_shl(8 * u32::from(length))
-    });
+    let [balance, held, rest] = lengths(shape);
+    let (balance, held, rest) = (take(values, balance), take(values, held), take(values, rest));
     // The top five bits are spare. They go above the status, so that no root is true unless they are zeros.
     [balance, held, rest >> 3 << 8 | rest >> 59 << 3 | (rest ^ 1) & 7]
 }
@@ -90,7 +102,7 @@ impl FrozenRegister {
                 }
             })
         } else {
-            self.read(|words| out.extend_from_slice(words.map(u64::to_le_bytes).as_flattened()))
+            self.read(|words| out.extend_from_slice(&encoded(words)))
         };
         index.serialize(out)
     }
@@ -145,7 +157,7 @@ impl<'a> StoredRows<'a> {
         let mut pages = vec![EncodedPage::default(); leaves.len()];
         let (mut total, mut is_tight) = (0_u64, true);
         for (row, (words, place)) in self.iter().zip(pages.as_flattened_mut()).enumerate() {
-            place.copy_from_slice(words.map(u64::to_le_bytes).as_flattened());
+            *place = encoded(words);
             total = total.wrapping_add(words[0]);
             if let Self::Packed(shapes, _) = self {
                 is_tight &= pack(words).0 == shapes[row];
@@ -206,7 +218,7 @@ impl<'a> StoredTable<'a> {
         let (mut leaves, mut totals) = (Vec::new(), Vec::new());
         for &StoredRegister { rows, .. } in &registers {
             let mut own = vec![Digest::ZERO; rows.count().div_ceil(PAGE_ACCOUNTS)];
-            totals.push(rows.hash(&mut own, Threads::for_weight(rows.count() / 256))?);
+            totals.push(rows.hash(&mut own, threads_for(rows.count()))?);
             leaves.push(own);
         }
         let page_trees = Forest::new(leaves.into_iter());
@@ -221,9 +233,25 @@ impl<'a> StoredTable<'a> {
 
     /// Builds the table. The summaries must have been found true, since nothing else checks the rows.
     pub fn into_table(self) -> Table {
-        let build = |it: StoredRegister<'_>| Register::of_words(it.rows.iter(), it.index);
-        Table { registers: self.registers.into_iter().map(build).collect(), ..self.table }
+        Table { registers: build(self.registers), ..self.table }
     }
+}
+
+/// Most of the time goes to touching new memory, which threads can do side by side.
+fn build(mut stored: Vec<StoredRegister<'_>>) -> Vec<Register> {
+    if stored.len() <= 1 {
+        return Vec::from_iter(stored.pop().map(|it| Register::of_words(it.rows.iter(), it.index)));
+    }
+    let threads = threads_for(stored.iter().map(|it| it.rows.count()).sum());
+    let second = stored.split_off(stored.len() / 2);
+    let (mut first, second) = threads.join(|| build(stored), || build(second));
+    first.extend(second);
+    first
+}
+
+/// Only a large state is worth starting the workers for.
+fn threads_for(rows: usize) -> Threads {
+    Threads::for_weight(rows / 256)
 }
 
 #[cfg(test)]
