@@ -8,7 +8,7 @@ their logs, replica 5 returns with its old disk, and replica 6 is wiped again.
 A replica is back when it is ready and within ten blocks of a peer. The variables are those of readers/net.py.
 """
 
-import os
+import re
 import statistics
 import subprocess
 import sys
@@ -63,8 +63,8 @@ def come_back(what, name):
         f"{what} at {start - began:.0f} s: {took:.1f} s by {way}, {int(replayed) >> 20} MiB of its own log,",
         f"peak {mb(net.replicas[name], 'VmHWM')} MB",
     )
-    if os.environ.get("VERBOSE"):
-        print(*(line[25:36] + line[58:220] for line in said.splitlines()[:16]), sep="\n")
+    steps = re.findall(r':(\d\d\.\d)\d*Z"[^\n]*?"message":"(serving|recovered|installed|a snapshot came|voting)', said)
+    print("  ", *(f"{second} {step}," for second, step in steps[:9]))
 
 
 player = threading.Thread(target=play, daemon=True)

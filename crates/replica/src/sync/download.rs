@@ -192,7 +192,11 @@ impl Synchronizer {
                 *when = now;
             }
         }
-        late.into_iter().for_each(|peer| self.downloads.end_turn(peer));
+        for peer in late {
+            let bytes = self.downloads.current[&peer].bytes.len();
+            tracing::info!(from = peer, bytes, "a snapshot came too slowly");
+            self.downloads.end_turn(peer);
+        }
         repeats
     }
 
