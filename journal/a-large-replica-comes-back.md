@@ -7,6 +7,8 @@ A restart replays at most 48 MiB of log, and a peer that is far behind downloads
 
 **Status.** In force.
 
+**Key numbers.** With 40 million accounts under load, a restart takes 3.4 to 4.5 s and a wiped replica 16 to 27 s. Peak memory is 1.8 times the steady one.
+
 ## The problem
 
 A stress test of 76339acc ran one shard of 40 million accounts, with all seven replicas, the gateways and the load on three cores. Each figure is one run.
@@ -41,6 +43,34 @@ One number was behind most of this: a snapshot took 24 bytes an account, as much
 | **Send the blocks, and invite a download too** | Chosen. It uses the message that says that the log is pruned, so earlier programs follow it |
 
 Format 2's snapshots cannot change, so a network gains most of this only once it has switched.
+
+## Measurements
+
+    TALLYPORT_BIN=target/release python3 journal/scripts/large/comeback.py 40 16000 40 75
+
+These are three runs on an idle EPYC of 32 cores, at 16,000 transfers a second through four gateways. Every transfer committed, and none took over 10 s.
+**76339acc was not run there.** Its figures above are from three shared cores, so part of the difference is the machine. The changes were not timed one by one.
+
+| | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| Restart just before a snapshot, with 43 to 46 MiB of log, s | 4.5 | 3.7 | 3.4 |
+| Wiped after 45 s, by replay from the opening, s | 19.1 | 18.1 | 16.4 |
+| Wiped after 86 s, by a snapshot, s | 27.2 | 24.4 | 20.6 |
+| Of that, building the opening state; downloading and installing, s | 12.4; 10.8 | 11.7; 10.0 | 10.7; 7.2 |
+| Back after about a minute, by replay, s | 11.9 | 11.9 | 9.5 |
+| Steady memory, MB | 1,162 | 1,182 | 1,154 |
+| Peak of a restart; of a wiped replica, MB | 1,578; 2,087 | 1,463; 2,103 | 1,510; 2,103 |
+| p99 of the median second; of the worst, ms | 53; 291 | 62; 289 | 55; 206 |
+
+The first run printed its figures and was then ended by a time limit, as it removed its files. The highest peaks come from building the opening state, which holds the balances and the table together.
+No run was long enough for peers to prune their logs, so the snapshot was taken by invitation. With 1 million accounts the pruned path took 2.3 s.
+Only a few percent of the accounts had been used. If all had, a snapshot would be twice as large, and so would the log that a restart reads.
+
+**The limit.** Reading 128 MiB, hashing 20 million blocks of BLAKE3 and touching 1 GB of new memory should take about 1 s, by estimate. A start with little log took 1.2 to 1.8 s. The rest of a restart is the replay, on one core.
+A download of 160 MB needs 4 s at a peer's share, and took 7 to 11 s with its check, beside the replay.
+
+**The threshold of the invitation is rough.** The replica that came back after a minute lacked about 120 MB, and its replay was as quick as a download. On a machine with a load of over 100, in a build without optimization across crates,
+replicas of 6 and 8 million accounts never installed a snapshot before their replay had caught up. The cause was not found. A try that runs out of time is now logged.
 
 ## What it costs
 

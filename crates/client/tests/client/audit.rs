@@ -17,7 +17,7 @@ use crate::{
 const HEIGHT: u64 = 2;
 
 /// Enough for a snapshot of two chunks.
-const ACCOUNTS_PER_COOPERATIVE: u32 = 40_000;
+const ACCOUNTS_PER_COOPERATIVE: u32 = 200_000;
 
 /// What a faulty replica does to a true chunk. It sends it if this returns true.
 type Fault = fn(&Shards, &mut Chunk) -> bool;
