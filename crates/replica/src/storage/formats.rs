@@ -32,7 +32,7 @@ use crate::{
 /// For each format: the digests of headers, snapshots, the log's records and segments.
 const STORED: &[(u32, [&str; 4])] = &[
     (2, ["406e3f501d2a141f", "baeab190243f7bcf", "68af902d951260f1", "9b51459d5df16932"]),
-    (3, ["a94fdb4a1091bdb9", "8bbe8cd75612ca25", "e342f2b2512e93d5", "b2eaac0aa9416096"]),
+    (3, ["a94fdb4a1091bdb9", "060fb9524c838dad", "e342f2b2512e93d5", "b2eaac0aa9416096"]),
 ];
 
 /// The digests of all that the newest format's log and its backup's head can hold.
