@@ -4,7 +4,7 @@
 
 **Decision.** A transfer may carry a [once-key](../docs/protocol.md#once-keys). Its home makes one request the key's holder, and gives every other a third outcome, *void*. A record is dropped only by two clocks, and its drop raises a floor.
 
-**Status.** In force.
+**Status.** In force, with [a denser tree](cheap-once-keys.md). The costs below are those of the first.
 
 **Key numbers.** A key takes 120 bytes of a replica's memory, 74 of a snapshot, and about 13 µs of a block's execution. So keys are for payrolls, ISO 20022 and callers that need them, and **not for every transfer**.
 
@@ -111,7 +111,3 @@ A request with a key weighs at least 8 legs, so that a block of them takes about
   The sweep first went by the sum of the date's forward steps, since the steady clock was not yet built. Seed 13 then paid a key twice: a month's outage had counted as a month, and dropped a key that was taken just before it.
 
 The models leave out a request that has both `also` and `after`, which no client sends. If its two keys have different holders, it is void, and names only the first that does not yield.
-
-## What is left
-
-The tree is a persistent trie with 88 bytes to a record and a hash for every node. A denser table, or one on disk, would let the default limit rise.
