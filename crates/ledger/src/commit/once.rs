@@ -3,7 +3,7 @@
 //! Each cooperative has two [tables](tallyport_protocol::OnceTable) at its home. A record there says which request *holds* a key, and what has become of
 //! it. When a request's id is fresh, and before any other refusal, home takes the first of these steps that applies:
 //!
-//! 1. Its `until` is not beyond both the date and the table's floor, or is over 400 days ahead: it is void.
+//! 1. Its `until` is not beyond both the date and the table's floor, or is over 400 days ahead or later than a record can say: it is void.
 //! 2. It is `under` a request that does not hold line 0 of its name: it is void.
 //! 3. The table has no room for those of its keys that are free: it is void.
 //! 4. One of its keys is held, and not by an aborted request that it is `after`: it is void, and names that holder. It prolongs the

@@ -207,6 +207,19 @@ fn until_must_be_ahead_of_the_date_and_by_at_most_400_days() {
 }
 
 #[test]
+fn an_until_that_no_record_could_keep_is_too_far() {
+    let mut world = World::new();
+    world.now_ms = OnceRecord::LAST_MS - 100_000;
+    world.play(
+        "sign a 0:0=1 -> 0:1=1 \n once a a for 100000
+        sign b 0:0=1 -> 0:1=1 \n once b b for 100001
+        submit a b
+        expect a committed \n expect b void: too_far",
+    );
+    assert_eq!(world.record("a").unwrap().kept_until_ms, OnceRecord::LAST_MS);
+}
+
+#[test]
 fn a_dropped_key_raises_the_floor_so_a_date_that_steps_back_pays_nothing_again() {
     let mut world = World::new();
     world.play(
