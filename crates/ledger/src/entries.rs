@@ -64,7 +64,7 @@ impl<'a> Daybook<'a> {
         }
     }
 
-    /// Notes one of that transfer's legs, and links the account that it was applied to.
+    /// Notes one of that transfer's legs, and links the account that it was applied to. Returns its cooperative's slot.
     pub fn enter(
         &mut self,
         books: &Books,
@@ -72,7 +72,7 @@ impl<'a> Daybook<'a> {
         posting: &Posting,
         other: Option<AccountId>,
         after: &mut Account,
-    ) {
+    ) -> usize {
         let &Posting { leg, side, account, amount } = posting;
         let slot = self.network.slot(self.shard, account.cooperative).expect("it was applied here");
         let number = books.cooperatives[slot].entries.count + self.movements[slot].count as u64 + 1;
@@ -88,6 +88,7 @@ impl<'a> Daybook<'a> {
             previous,
         };
         self.movements[slot].push(position, movement);
+        slot
     }
 
     /// Gives notice of a leg to the cooperative of its account, which has this balance.

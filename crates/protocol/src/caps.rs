@@ -33,6 +33,7 @@ impl Cap {
     pub const NONE: Amount = Amount::MAX;
 
     /// Its place in a pair of caps.
+    #[inline]
     pub fn index(self) -> usize {
         self as usize
     }
@@ -75,11 +76,13 @@ pub struct NetPosition {
 
 impl NetPosition {
     /// What the net debit cap bounds. It is negative if the others owe the cooperative.
+    #[inline]
     pub fn net_debit(&self) -> i64 {
         self.paid.saturating_sub(self.settled).saturating_add_unsigned(self.held.0)
     }
 
     /// The cap in force.
+    #[inline]
     pub fn cap(&self, cap: Cap) -> Option<Amount> {
         match (self.caps[cap.index()], self.agents_caps[cap.index()]) {
             (Some(councils), Some(agents)) => Some(councils.min(agents)),
@@ -87,13 +90,15 @@ impl NetPosition {
         }
     }
 
-    /// Whether either is.
+    /// Whether a payment of this much to one account of another cooperative is within both caps.
     #[inline]
-    pub fn is_capped(&self) -> bool {
-        self.caps.iter().chain(&self.agents_caps).any(Option::is_some)
+    pub fn allows(&self, amount: Amount) -> bool {
+        self.cap(Cap::MaxPayment).is_none_or(|most| amount <= most)
+            && self.headroom().is_none_or(|room| amount.0.cast_signed() <= room)
     }
 
     /// How much more it may pay to others or hold for them. It is negative if it is beyond its cap already.
+    #[inline]
     pub fn headroom(&self) -> Option<i64> {
         Some(self.cap(Cap::NetDebitCap)?.0.cast_signed().saturating_sub(self.net_debit()))
     }

@@ -60,6 +60,7 @@ impl Purpose {
     }
 
     /// Whether it changes how much money there is, which needs the settlement agent's signature.
+    #[inline]
     pub fn changes_supply(self) -> bool {
         matches!(self, Self::Issue | Self::Redeem)
     }

@@ -105,21 +105,31 @@ impl Execution<'_> {
     }
 
     /// This shard's vote on what its legs of a transfer take from each cooperative.
-    ///
-    /// The maximum is for each payee, so that a payroll is judged line by line. That refusal names the credit.
     #[inline]
     pub(super) fn check_caps(
         &self,
         transfer: &Transfer,
         postings: &[Posting],
     ) -> Result<(), Refusal> {
+        // Nearly every transfer has one debit that fits whole, whatever the credits give back.
+        if let [debit] = &transfer.debits[..]
+            && let Some(slot) = self.network.slot(self.shard, debit.account.cooperative)
+            && self.books.cooperatives[slot].added.position.allows(debit.amount)
+        {
+            return Ok(());
+        }
+        self.check_each_payer(transfer, postings)
+    }
+
+    /// The maximum is for each payee, so that a payroll is judged line by line. That refusal names the credit.
+    fn check_each_payer(&self, transfer: &Transfer, postings: &[Posting]) -> Result<(), Refusal> {
         if !matches!(transfer.purpose, Purpose::Payment | Purpose::Reserve { .. }) {
             return Ok(());
         }
         for debit in payers(postings) {
             let payer = debit.account.cooperative;
             let position = &self.books.cooperatives[self.slot(payer)].added.position;
-            let amount = if position.is_capped() { outflow(postings, payer) } else { Amount::ZERO };
+            let amount = outflow(postings, payer);
             if amount == Amount::ZERO {
                 continue;
             }
@@ -163,24 +173,17 @@ impl Execution<'_> {
     }
 
     fn change_held(&mut self, payer: CooperativeId, by: i64) {
-        if let Some(position) = self.position(payer) {
+        if let Some(slot) = self.network.slot(self.shard, payer).filter(|_| self.books.has_format_3)
+        {
+            let position = &mut self.books.cooperatives[slot].added.position;
             position.held = Amount(position.held.0.saturating_add_signed(by));
         }
     }
 
-    /// Counts legs that move money. Those that stay within a cooperative cancel out.
+    /// Counts a leg that has been applied in this slot. Those that stay within a cooperative cancel out.
     #[inline]
-    pub(super) fn count_paid(&mut self, postings: &[Posting], purpose: Purpose) {
-        for posting in postings.iter().filter(|_| !purpose.changes_supply()) {
-            if let Some(position) = self.position(posting.account.cooperative) {
-                position.paid = position.paid.wrapping_add(debited(posting));
-            }
-        }
-    }
-
-    #[inline]
-    fn position(&mut self, id: CooperativeId) -> Option<&mut NetPosition> {
-        let slot = self.network.slot(self.shard, id).filter(|_| self.books.has_format_3)?;
-        Some(&mut self.books.cooperatives[slot].added.position)
+    pub(super) fn count_paid(&mut self, slot: usize, posting: &Posting) {
+        let paid = &mut self.books.cooperatives[slot].added.position.paid;
+        *paid = paid.wrapping_add(debited(posting));
     }
 }

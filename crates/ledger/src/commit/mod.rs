@@ -347,18 +347,21 @@ impl<'a> Execution<'a> {
     /// Applies this shard's legs of a transfer, and makes an entry of each. The transfer's decision
     /// must be the next to be recorded.
     fn post(&mut self, key: RequestKey, postings: &[Posting], parties: Parties, memo: &Memo) {
-        let position = self.decisions.len() as u32;
+        let (position, purpose) = (self.decisions.len() as u32, memo.purpose);
         self.daybook.describe(position, memo);
-        if memo.purpose.reservation(key).is_some() {
+        if purpose.reservation(key).is_some() {
             self.post_reservation(key, postings, parties, memo);
         }
-        if !memo.purpose.moves_money() {
+        if !purpose.moves_money() {
             return;
         }
-        self.count_paid(postings, memo.purpose);
+        let is_counted = self.books.has_format_3 && !purpose.changes_supply();
         for posting in postings {
             let (other, after) = (parties.other(posting.side), self.accounts.apply(posting));
-            self.daybook.enter(&self.books, position, posting, other, after);
+            let slot = self.daybook.enter(&self.books, position, posting, other, after);
+            if is_counted {
+                self.count_paid(slot, posting);
+            }
         }
     }
 
