@@ -42,6 +42,11 @@ A payment to a cooperative that has not opted in is paid without names, and its 
 ## What it costs
 
 A transfer without names is 8 bytes larger in memory, and the same on the wire and on disk.
+Executing blocks of such transfers takes 0.6% more instructions: 964.3 million at bad0ee54e, and 970.2 million at fe1803e4c. Those are callgrind's counts for `Branch::execute`, in release builds without LTO, of
+
+    cold --shards 4 --replicas 0 --blocks 40 --members 2000
+
+That counts no decoding and no gateway, and callgrind itself crashed with any replica's thread. Timed runs on a busy machine differed twofold among themselves, and so showed nothing. The cost of a payment with names was not measured.
 
 ## Left out
 
