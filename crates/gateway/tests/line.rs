@@ -3,12 +3,31 @@
 use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures::{future::join_all, poll};
-use tallyport_client::TokioClock;
+use tallyport_client::{Clock, TokioClock};
 use tallyport_gateway::dispatcher::line::{Behind, Line};
 use tokio::{task::unconstrained, time::advance};
 
 const fn millis(count: u64) -> Duration {
     Duration::from_millis(count)
+}
+
+/// A line that has had to refuse a call, and so is ready to again.
+async fn overloaded() -> (Line, impl Future<Output = ()> + Send, TokioClock) {
+    let ((line, moving), clock) = (Line::open(), TokioClock::default());
+    line.refuse(&clock).await;
+    (line, moving, clock)
+}
+
+#[tokio::test(start_paused = true)]
+async fn stalls_of_the_thread_get_nothing_refused_until_the_line_has_stood_for_long() {
+    let (line, moving, clock) = overloaded().await;
+    tokio::spawn(moving);
+    advance(millis(1_500)).await;
+    for (stall_ms, verdict) in [(1_400, Ok(())), (1_400, Ok(())), (1_500, Err(Behind))] {
+        let _connection = line.stand(clock.elapsed());
+        advance(millis(stall_ms)).await;
+        assert_eq!(line.pass(&clock).await, verdict);
+    }
 }
 
 #[tokio::test(start_paused = true)]
@@ -21,7 +40,7 @@ async fn a_burst_is_served_whole_if_the_thread_keeps_up() {
 
 #[tokio::test(start_paused = true)]
 async fn while_a_call_has_waited_long_new_ones_are_refused_at_once_and_afterwards_they_are_not() {
-    let ((line, moving), clock) = (Line::open(), TokioClock::default());
+    let (line, moving, clock) = overloaded().await;
     let [mut first, mut second, mut third] = [(); 3].map(|()| Box::pin(line.pass(&clock)));
     assert!(poll!(&mut first).is_pending());
     advance(millis(200)).await;
@@ -35,7 +54,7 @@ async fn while_a_call_has_waited_long_new_ones_are_refused_at_once_and_afterward
 
 #[tokio::test(start_paused = true)]
 async fn connections_that_wait_to_be_served_count_as_calls_in_the_line() {
-    let ((line, moving), clock) = (Line::open(), TokioClock::default());
+    let (line, moving, clock) = overloaded().await;
     tokio::spawn(moving);
     let backlog = line.stand(Duration::ZERO);
     advance(millis(300)).await;
@@ -46,7 +65,7 @@ async fn connections_that_wait_to_be_served_count_as_calls_in_the_line() {
 
 #[tokio::test(start_paused = true)]
 async fn a_call_whose_turn_comes_too_late_is_refused() {
-    let ((line, moving), clock) = (Line::open(), TokioClock::default());
+    let (line, moving, clock) = overloaded().await;
     let mut call = pin!(line.pass(&clock));
     assert!(poll!(&mut call).is_pending());
     advance(millis(1_000)).await;
@@ -56,7 +75,7 @@ async fn a_call_whose_turn_comes_too_late_is_refused() {
 
 #[tokio::test(start_paused = true)]
 async fn calls_that_are_excused_wait_for_as_long_as_it_takes() {
-    let ((line, moving), clock) = (Line::open(), TokioClock::default());
+    let (line, moving, clock) = overloaded().await;
     let line = line.excused_by(Arc::new(true.into()));
     let [mut first, mut second] = [(); 2].map(|()| Box::pin(line.pass(&clock)));
     assert!(poll!(&mut first).is_pending());
@@ -68,7 +87,7 @@ async fn calls_that_are_excused_wait_for_as_long_as_it_takes() {
 
 #[tokio::test(start_paused = true)]
 async fn a_caller_that_has_left_holds_nobody_up() {
-    let ((line, moving), clock) = (Line::open(), TokioClock::default());
+    let (line, moving, clock) = overloaded().await;
     assert!(poll!(Box::pin(line.pass(&clock))).is_pending());
     advance(millis(1_000)).await;
     tokio::spawn(moving);

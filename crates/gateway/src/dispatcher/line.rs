@@ -7,6 +7,9 @@
 //!
 //! **While the oldest call in the line has waited [`BEHIND`], new calls are refused without a turn.**
 //!
+//! A burst or a stall of the thread also makes calls wait, and refusing them would help nobody. So a line refuses nothing
+//! until it has been [`STANDING`] for a while, unless it has lately had to.
+//!
 //! A connection that has yet to be served holds a call too, so it also [stands](Line::stand) in the line.
 //!
 //! A thread can be so slow that a single round takes seconds. So a call that has itself waited
@@ -45,15 +48,31 @@ const REFUSALS: usize = 64;
 const BEHIND: Duration = Duration::from_millis(250);
 const TOO_LATE: Duration = Duration::from_millis(500);
 
+/// For how long a line must have had calls before it refuses any, and for how long it stays ready to.
+const STANDING: Duration = Duration::from_millis(1_500);
+
 /// When a call joined, and its number.
 type Ticket = (Duration, u64);
 
-/// The tickets of the calls that have yet to go on, and the last number given.
-type Tickets = Arc<Mutex<(BTreeSet<Ticket>, u64)>>;
+#[derive(Default)]
+struct Tickets {
+    /// Those of the calls that have yet to go on.
+    waiting: BTreeSet<Ticket>,
+    last_number: u64,
+    /// When there last were none.
+    empty_at: Duration,
+    refused_at: Option<Duration>,
+}
+
+impl Tickets {
+    fn may_refuse(&self, now: Duration) -> bool {
+        self.empty_at + STANDING <= now || self.refused_at.is_some_and(|it| now < it + STANDING)
+    }
+}
 
 /// Calls that wait for their turn.
 pub struct Line {
-    tickets: Tickets,
+    tickets: Arc<Mutex<Tickets>>,
     /// Bounded by the connections.
     turns: mpsc::UnboundedSender<oneshot::Sender<()>>,
     left_over: Arc<AtomicUsize>,
@@ -66,15 +85,15 @@ pub struct Line {
 pub struct Behind;
 
 /// A call's place in the line, until it is dropped.
-pub struct Waiting(Tickets, Ticket);
+pub struct Waiting(Arc<Mutex<Tickets>>, Ticket);
 
 impl Line {
     /// Makes a line, and the future that moves it. That must run on the thread that does the work.
     pub fn open() -> (Self, impl Future<Output = ()> + Send + 'static) {
         let (turns, waiting) = mpsc::unbounded::<oneshot::Sender<()>>();
-        let (tickets, left_over) = (Tickets::default(), Arc::<AtomicUsize>::default());
+        let left_over = Arc::<AtomicUsize>::default();
         let line = Self {
-            tickets,
+            tickets: Arc::default(),
             turns,
             left_over: left_over.clone(),
             refusals: Semaphore::new(REFUSALS),
@@ -111,7 +130,8 @@ impl Line {
         }
         let _waiting = self.stand(joined);
         self.turn().await;
-        let is_in_time = clock.elapsed() < joined + TOO_LATE;
+        let now = clock.elapsed();
+        let is_in_time = now < joined + TOO_LATE || !self.tickets.lock().may_refuse(now);
         if is_in_time || self.is_excused.load(Relaxed) { Ok(()) } else { Err(Behind) }
     }
 
@@ -135,28 +155,35 @@ impl Line {
 
     /// Whether a call that came `now` would be refused without a turn.
     pub fn is_behind(&self, now: Duration) -> bool {
+        let tickets = self.tickets.lock();
         !self.is_excused.load(Relaxed)
-            && self.tickets.lock().0.first().is_some_and(|&(oldest, _)| oldest + BEHIND <= now)
+            && tickets.waiting.first().is_some_and(|&(oldest, _)| oldest + BEHIND <= now)
+            && tickets.may_refuse(now)
     }
 
     /// Waits until a call that did not pass may be answered.
     pub async fn refuse(&self, clock: &dyn Clock) {
-        let _waiting = self.stand(clock.elapsed());
+        let now = clock.elapsed();
+        let _waiting = self.stand(now);
+        self.tickets.lock().refused_at = Some(now);
         let _permit = self.refusals.acquire().await;
         yield_now().await;
     }
 
     /// Counts something as waiting from `now` on.
     pub fn stand(&self, now: Duration) -> Waiting {
-        let (tickets, number) = &mut *self.tickets.lock();
-        *number += 1;
-        tickets.insert((now, *number));
-        Waiting(self.tickets.clone(), (now, *number))
+        let Tickets { waiting, last_number, empty_at, .. } = &mut *self.tickets.lock();
+        if waiting.is_empty() {
+            *empty_at = now;
+        }
+        *last_number += 1;
+        waiting.insert((now, *last_number));
+        Waiting(self.tickets.clone(), (now, *last_number))
     }
 }
 
 impl Drop for Waiting {
     fn drop(&mut self) {
-        self.0.lock().0.remove(&self.1);
+        self.0.lock().waiting.remove(&self.1);
     }
 }
