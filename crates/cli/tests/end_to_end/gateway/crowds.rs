@@ -47,6 +47,17 @@ fn send_together(caller: &Caller, keys: &[String]) -> impl FnOnce() -> Vec<u16> 
     move || connections.into_iter().map(status).collect()
 }
 
+/// Gives it 5 ms at a time. The first stops are so long that its line has stood for long enough, however quick the machine is.
+fn starve(gateway: &Process) {
+    for stop_ms in [1_600, 1_600].into_iter().chain([300; 8]) {
+        gateway.signal(Signal::CONT);
+        sleep(Duration::from_millis(5));
+        gateway.signal(Signal::STOP);
+        sleep(Duration::from_millis(stop_ms));
+    }
+    gateway.signal(Signal::CONT);
+}
+
 #[test]
 fn a_gateway_that_is_short_of_cpu_refuses_some_calls_unsent_and_serves_the_others() {
     let scratch = Scratch::new();
@@ -60,13 +71,7 @@ fn a_gateway_that_is_short_of_cpu_refuses_some_calls_unsent_and_serves_the_other
         gateway.signal(Signal::STOP);
         let (keys, statuses) = pay_together(&caller);
         let statuses = thread::spawn(statuses);
-        for _ in 0..10 {
-            gateway.signal(Signal::CONT);
-            sleep(Duration::from_millis(5));
-            gateway.signal(Signal::STOP);
-            sleep(Duration::from_millis(300));
-        }
-        gateway.signal(Signal::CONT);
+        starve(&gateway);
         for (key, status) in keys.into_iter().zip(statuses.join().unwrap()) {
             match status {
                 200 => paid += 1,
@@ -98,13 +103,7 @@ fn assert_starved_repeats_get(scratch: &Scratch, status: u16) {
 fn send_starved(gateway: &Process, caller: &Caller, keys: &[String]) -> Vec<u16> {
     gateway.signal(Signal::STOP);
     let statuses = thread::spawn(send_together(caller, keys));
-    for _ in 0..10 {
-        gateway.signal(Signal::CONT);
-        sleep(Duration::from_millis(5));
-        gateway.signal(Signal::STOP);
-        sleep(Duration::from_millis(300));
-    }
-    gateway.signal(Signal::CONT);
+    starve(gateway);
     statuses.join().unwrap()
 }
 
