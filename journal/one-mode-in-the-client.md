@@ -39,4 +39,4 @@ A pool of six shards on one thread used to check each certificate once. Now each
 | 40, one for each shard | 89, 245 | 166 | 354 | 14.6 |
 
 We had first kept the number of threads, and they were saturated. With `--clients 40`, `76339acc` also has about one client for each shard, so that is the way to compare the two.
-A thread's clients could share their verified certificates, which would give the machine back some cores. That was not built.
+[Sharing verified certificates](shared-certificates.md) later gave the machine those cores back.

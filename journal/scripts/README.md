@@ -24,6 +24,8 @@ It needs only faketime. Its `OLD_BIN` has the binaries of 76339acc, and its `CON
 
 `clocks/wrong-dates.py BINARIES SEED SECONDS` moves each shard's clocks at random, and holds final figures, reservations and returns to their promises. It needs faketime and duckdb.
 
+`clients/stalls.py` stops gateways or replicas again and again during a run of the lab, and says what was refused.
+
 `machines/` is no test of a bug. It made [the runs that say where the time goes](../runs/the-time-of-the-main-job.md), and each of its scripts says what it needs.
 
 `large/comeback.py` is none either. It times [a large replica's return](../a-large-replica-comes-back.md), and needs Go.
