@@ -3,7 +3,10 @@
 //! A shard keeps a cooperative's state in a **slot**. An admission or a copy gives the shard its next slot, and no
 //! slot is ever used for anything else. So a cooperative that comes back finds nothing of its earlier stay.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use crate::{
     Amendment, Bylaws, Change, CooperativeId, Directory, Header, Manifest, Network, REPLICAS,
@@ -30,8 +33,10 @@ pub struct Stay {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Placement {
     /// By cooperative.
-    homes: Roster<Homes>,
+    stays: Roster<Arc<[Stay]>>,
     routes: Roster<Route>,
+    /// Of those that are being moved.
+    copies: BTreeMap<CooperativeId, Stay>,
     /// By shard. A list that has not changed is shared with the epoch before.
     slots: Vec<Arc<[CooperativeId]>>,
     residents: Vec<Arc<[CooperativeId]>>,
@@ -45,21 +50,14 @@ pub(crate) struct Route {
     pub is_suspended: bool,
 }
 
-#[derive(Clone, Debug)]
-struct Homes {
-    /// The last of `stays`.
-    present: Stay,
-    stays: Arc<[Stay]>,
-    copy: Option<Stay>,
-}
-
 impl Placement {
     /// That of the next epoch, whose number and contents these are.
     pub fn next(&self, epoch: u32, manifest: &Manifest, bylaws: &Bylaws) -> Self {
-        let (mut homes, shards) = (self.homes.clone(), manifest.replicas.len() / REPLICAS);
+        let (mut stays, shards) = (self.stays.clone(), manifest.replicas.len() / REPLICAS);
         let mut slots = Vec::from_iter(self.slots.iter().map(|it| it.to_vec()));
         slots.resize(shards, Vec::new());
         let (mut residents, mut routes) = (vec![Vec::new(); shards], self.routes.clone());
+        let mut copies = BTreeMap::new();
         for (at, entry) in manifest.cooperatives.iter().enumerate() {
             let id = CooperativeId(at as u32);
             residents[entry.shard.index()].push(id);
@@ -67,34 +65,32 @@ impl Placement {
                 slots[shard.index()].push(id);
                 Stay { shard, slot: slots[shard.index()].len() - 1, epoch }
             };
-            if at == homes.len() {
-                let present = begin(entry.shard);
-                homes.push(Homes { present, stays: [present].into(), copy: None });
-            } else if homes[at].present.shard != entry.shard {
-                let copy = homes[at].copy.filter(|it| it.shard == entry.shard);
+            let mut copy = self.copies.get(&id).copied();
+            let last = stays.get(at).and_then(|it| it.last().copied());
+            let present = last.filter(|it| it.shard == entry.shard).unwrap_or_else(|| {
+                let copy = copy.take().filter(|it| it.shard == entry.shard);
                 let present = Stay { epoch, ..copy.unwrap_or_else(|| begin(entry.shard)) };
-                let stays = homes[at].stays.iter().copied().chain([present]).collect();
-                homes[at] = Homes { present, stays, copy: None };
-            }
-            let destination = bylaws.memberships.get(at).and_then(|it| it.destination);
-            if homes[at].copy.map(|it| it.shard) != destination {
-                homes[at].copy = destination.map(begin);
+                match last {
+                    Some(_) => stays[at] = stays[at].iter().copied().chain([present]).collect(),
+                    None => stays.push([present].into()),
+                }
+                present
+            });
+            if let Some(destination) = bylaws.memberships.get(at).and_then(|it| it.destination) {
+                let copy = copy.filter(|it| it.shard == destination);
+                copies.insert(id, copy.unwrap_or_else(|| begin(destination)));
             }
             let is_suspended = bylaws.memberships.get(at).is_some_and(|it| it.is_suspended);
-            let route =
-                Route { shard: entry.shard, slot: homes[at].present.slot as u32, is_suspended };
+            let route = Route { shard: entry.shard, slot: present.slot as u32, is_suspended };
             if at == routes.len() {
                 routes.push(route);
             } else if routes[at] != route {
                 routes[at] = route;
             }
         }
-        Self {
-            homes,
-            routes,
-            slots: shared(slots, &self.slots),
-            residents: shared(residents, &self.residents),
-        }
+        let slots = shared(&slots, &[&self.slots]);
+        let residents = shared(&residents, &[&self.residents, &slots]);
+        Self { stays, routes, copies, slots, residents }
     }
 
     pub fn shard_count(&self) -> usize {
@@ -102,14 +98,16 @@ impl Placement {
     }
 }
 
+/// Each shard's list, or an equal one that is `known` already.
 fn shared(
-    lists: Vec<Vec<CooperativeId>>,
-    before: &[Arc<[CooperativeId]>],
+    lists: &[Vec<CooperativeId>],
+    known: &[&[Arc<[CooperativeId]>]],
 ) -> Vec<Arc<[CooperativeId]>> {
-    let share = |(shard, now): (usize, Vec<_>)| {
-        before.get(shard).filter(|it| it[..] == now).cloned().unwrap_or_else(|| now.into())
+    let share = |(shard, now): (usize, &Vec<_>)| {
+        let equal = known.iter().filter_map(|it| it.get(shard)).find(|it| it[..] == *now);
+        equal.cloned().unwrap_or_else(|| now[..].into())
     };
-    lists.into_iter().enumerate().map(share).collect()
+    lists.iter().enumerate().map(share).collect()
 }
 
 impl Directory {
@@ -142,7 +140,7 @@ impl Directory {
 
     /// Where a cooperative has lived, oldest first. The last is its present stay.
     pub fn stays(&self, id: CooperativeId) -> &[Stay] {
-        self.homes(id).map_or(&[], |it| &it.stays)
+        self.placement.stays.get(id.0 as usize).map_or(&[], AsRef::as_ref)
     }
 
     /// Whether a cooperative lives on `shard`, or has done so.
@@ -190,16 +188,12 @@ impl Directory {
 
     /// Where a cooperative is being copied to, if anywhere.
     pub fn copy_of(&self, id: CooperativeId) -> Option<Stay> {
-        self.homes(id)?.copy
+        self.placement.copies.get(&id).copied()
     }
 
     #[inline]
     pub(crate) fn route(&self, id: CooperativeId) -> Option<&Route> {
         self.placement.routes.get(id.0 as usize)
-    }
-
-    fn homes(&self, id: CooperativeId) -> Option<&Homes> {
-        self.placement.homes.get(id.0 as usize)
     }
 }
 
