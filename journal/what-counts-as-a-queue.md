@@ -29,7 +29,10 @@ These are three runs each on an idle EPYC of 32 cores, at `e83b9fbf0`. "Both" ha
 | Each replica, for up to 300 ms after up to 1,000 | Before, two runs | None | 579, 646 | 227, 246 |
 | | Both | None | 540, 613, 579 | 250, 234, 211 |
 
-**One slow replica does not make answers slow.** Relays and sources leave it within the first two seconds, which these figures omit. Answers of 600 ms come from a gateway that stalls. We had suspected the relays, and changed nothing there.
+The line by itself was tried on a machine with a load of about 85, at 2,000 a second with the same stalls of gateways. Three builds of different commits ran side by side, so this is rough.
+Of 25,000 operations, the old rules refused 5,972, 2,433 and 2,928. **The new line alone refused 3,065, none and none,** and both changes 3,914, none and 390. So the gain is probably the line's.
+
+**One slow replica does not make answers slow.** These figures omit the first two seconds, in which clients and relays presumably leave it. Answers of 600 ms come from a gateway that stalls. We had suspected the relays, and changed nothing there.
 
 Four shards then shared one core, behind eight gateways on two others. They carried 14,000 a second for 6 s with none refused, and we tried no more. Surges last 20 s. p99 is that of the admitted transfers in the median second.
 
