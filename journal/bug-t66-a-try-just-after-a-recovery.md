@@ -7,7 +7,9 @@
 **How it shows.** Sites are 200 ms apart. A shard has its quorum back at 7.4 s after a power cut. With one dead replica and one liar, it makes its first block at 11.5 s and takes its first requests at 14.5 s.
 A move that was signed at 2.5 s is executed at about 16.7 s. One transfer from before the outage has no certificate at 17.4 s.
 
-**Cause.** This is from the trace's times, and the transfer itself was not followed. The source begins a try as soon as every stream keeps up, which is just when the transfers that waited for the outage have the least time left.
+Seed 860029 at 693963a6a, one of 60, is alike. The source makes no block from 8.7 to 13.4 s, executes the move at 16.6 s, and the destination takes requests from 18.8 s. A transfer of 10.4 s has no certificate at 20.7 s.
+
+**Cause.** This is from the traces' times, and neither transfer was followed. The source begins a try as soon as every stream keeps up, which is just when the transfers that waited for the outage have the least time left.
 
 **Cost.** It is a delay, and no wrong answer.
 

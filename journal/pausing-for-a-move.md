@@ -116,7 +116,7 @@ an added shard, the switch of format, slow disks and colluders. They made 1,248 
 | A booked date in 2106, twice | A wrong date in a shard's first block, or in its last of format 2. No cooperative had moved | Open, in the simulator, which has neither a planned date nor the command's check |
 
 A later sweep of 172 seeds, at 4d12fb4fa, had neither the stuck copy nor a date in 2106. Twelve moves were never made, for [a fix that was too strict](bug-l58-a-move-handed-on-a-wrong-date.md), and one of the 32 seeds with sites 200 ms apart showed [T66](bug-t66-a-try-just-after-a-recovery.md).
-The three sets that had failures, 132 seeds, pass at 140c2063b.
+The three sets that had failures, 132 seeds, pass at 140c2063b. Of 240 new seeds at 693963a6a, one failed, again as T66.
 
 **Resumes.** The simulator cannot resume a shard at all, since that needs fresh machines and a checker that knows what was undone. So the ledger has a seeded test of its own, `resumed_moves.rs`: in 300 seeds a source, a destination or a third shard is lost at a random block of a move, and is halted and resumed.
 It found nothing. It also reaches the window in which only a resume of every shard helps, and only with a lost source.
