@@ -1,8 +1,11 @@
 # The paying shard keeps a position, and the agent's orders are steps
 
 **Topic.** The ledger
+
 **Decision.** Each cooperative's shard keeps its position in its certified leaf, and checks new debits against its caps. The settlement agent acts by numbered orders, which enter a block as amendments do.
+
 **Status.** In use, from format 3 on, since 1f2746397.
+
 **Key numbers.** Executing a plain transfer takes 0.9 to 1.3% more instructions. The first version took 1.3 to 2.3% more.
 
 ## The problem
