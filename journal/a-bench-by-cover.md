@@ -5,7 +5,7 @@
 **Decision.** Each replica charges every bad turn to a pair: its leader, and the leader of its parent. It [benches](../crates/replica/src/pacemaker/bench.rs) the two leaders that cover the most blame,
 for a minute, with no trial turns. A benched leader's block gets no vote, however early it comes.
 
-**Status.** In force. It replaces [the bench of scores and trials](a-bench-for-poor-leaders.md).
+**Status.** In force, but for [how a benched leader is skipped](skipping-takes-allies.md). It replaces [the bench of scores and trials](a-bench-for-poor-leaders.md).
 
 **Key numbers.** With [early proposals](early-proposals.md), the simulator's p99 under liars, colluders or a lost site is 153 to 180 ms at four sites, where it was 201 to 465.
 

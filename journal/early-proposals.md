@@ -5,7 +5,7 @@
 **Decision.** Between sites, a leader [proposes in its slot](../crates/replica/src/consensus/early.rs) even if the views before its own are still open. The interval is one and a half round trips and 10 ms, where it was two and 20 ms.
 One site keeps its interval. We built neither nullifying ahead nor certificates without a block.
 
-**Status.** In force. It changes the interval of [blocks in step](blocks-in-step.md).
+**Status.** In force, but for [the interval](skipping-takes-allies.md), which lost on real machines.
 
 **Key numbers.** In the simulator p50/p99 is 73/127 ms at four sites 20 ms apart, where it was 88/168. In seven regions it is 166–175/240–244, where it was 211/295. A shard makes 1.4 to 1.5 times as many blocks.
 

@@ -4,7 +4,7 @@
 
 **Decision.** A block may take [50 ms](blocks-of-fifty-milliseconds.md) to execute, and also half of the time by which the interval has grown beyond a block's latency (`dea1c873`).
 
-**Status.** In force. By itself it removes about two thirds of the failures on 20 cores, and not all. The one rule that removed them all loses a surge.
+**Status.** In force, but for [a least room that the quicker blocks assure](room-on-a-crowded-machine.md). By itself it removes about two thirds of the failures on 20 cores, and not all. The one rule that removed them all loses a surge.
 
 ## The problem
 
