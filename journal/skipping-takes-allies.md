@@ -16,7 +16,7 @@ The last redesign won in the simulator and [lost between real sites](runs/each-c
 - **Blocks outlasted their slots.** One takes 32 ms in the simulator, and 40 to 54 on rented machines. At an interval of 40 ms, late blocks were the rule, and correct leaders were charged for them.
 - **Replicas disagreed about the bench.** Each measures lateness by its own clock. One or two of them would bench a leader and vote against it alone. Its block then needed every other replica, including the one whose host had just taken its core.
 
-On one machine the regression had [another cause](room-on-a-crowded-machine.md).
+On one machine the regression was [a want of CPU](room-on-a-crowded-machine.md).
 
 ## Noise in the simulator
 
@@ -71,7 +71,23 @@ One lost turn is not enough for the third case, since that is just when one or t
 
 ## What is left
 
-SIMROWS
+**The goals that were set for the simulator without noise are missed.** These are seeds 81 to 83 of [the earlier command](early-proposals.md#results), in ms. No transfer failed.
+
+| Place | Faults | p50 | p99 | Goal for p99 | At 60 ms before this change |
+|---|---|--:|---|--:|---|
+| Four sites | None | 87 | 167, 167, 167 | 135 | |
+| | `liars` | 90 | 179, **250**, 196 | 190 | 179, 200, 180 |
+| | `colluders` | 89 | 183, **422**, 177 | 190 | 178, 199, 177 |
+| | `site-and-one` | 88 | 182, 175, 181 | 190 | |
+| Seven regions | None | 190 | 278, 274, 277 | 240 | |
+| | `liars` | 211 | 376, 369, 391 | 400 | |
+| | `colluders` | 218 | 403, 527, 409 | 400 | |
+| | `site-and-one` | 234 | 385, 416, 415 | 400 | |
+
+**The liars' second wasted turn is dear.** In the run with 422 ms, the first two measured seconds had 585 and 669, and most later ones 177. The allies alone change those rows by at most 2 ms.
+[A patch](unfinished/quicker-bench.patch) benches for one failed block again, but only if no replica was silent in its view.
+
+On one machine the allies [gained nothing](room-on-a-crowded-machine.md#results). This entry has no run of them between real sites.
 
 **We did not shorten the cliff** of transfers with several payers, or of a cold first second. A lapsed standing vote costs one more block, for the first two blocks of a pair of shards. Keeping every pair warm would cost an idle network a heartbeat for each pair, about every second.
 With noise, both lie far inside the p99, which stalls and lost views set. We did not build nullifying ahead either.
