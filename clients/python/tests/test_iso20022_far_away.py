@@ -119,17 +119,13 @@ def test_a_burst_of_payments_is_answered(gateways: tuple[Client, Client]) -> Non
     assert OPENING - far.account("1:7").balance == paid > 0
 
 
-def pending_of_a_burst(client: Client, messages: int) -> int:
-    message = pacs008(*(payment("1:7", "0:9", "0.01") for _ in range(100)))
-    with ThreadPoolExecutor(messages) as threads:
-        reports = threads.map(client.send_iso20022, [renewed(message) for _ in range(messages)])
-    return sum(it.count(b">PDNG<") for it in reports)
-
-
 @pytest.mark.parametrize("in_format", [3])
 def test_no_payment_of_a_burst_needs_a_resend(gateways: tuple[Client, Client]) -> None:
-    """The burst fits a first window, since a slow machine may rightly refuse more."""
-    assert pending_of_a_burst(gateways[1], 4) == 0
+    _, far = gateways
+    message = pacs008(*(payment("1:7", "0:9", "0.01") for _ in range(100)))
+    with ThreadPoolExecutor(60) as threads:
+        reports = threads.map(far.send_iso20022, [renewed(message) for _ in range(60)])
+    assert sum(it.count(b">PDNG<") for it in reports) == 0
 
 
 @pytest.mark.parametrize("one_way_s", [0.15, 0.3])
@@ -156,7 +152,7 @@ def test_a_nearer_gateway_does_not_keep_a_payment_pending(gateways: tuple[Client
 @pytest.mark.xfail(reason="known issue T46")
 @pytest.mark.parametrize("in_format", [2])
 def test_no_payment_of_a_burst_needs_a_resend_in_format_2(gateways: tuple[Client, Client]) -> None:
-    assert pending_of_a_burst(gateways[1], 60) == 0
+    test_no_payment_of_a_burst_needs_a_resend(gateways)
 
 
 @pytest.mark.xfail(reason="known issue T55")
