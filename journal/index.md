@@ -45,7 +45,7 @@
 | [A nominee is a guest of its seat, and retired keys are taken to be stolen](replacing-a-replica.md) | In force |
 | [A resume is an amendment with fresh keys](a-resume-is-an-amendment.md) | In force, and [modelled](../crates/protocol/tests/models/resumes.rs) |
 | [Followers get only their own tags, and a home's clients share one relay](what-crossing-costs.md) | In force |
-| [Blocks that are rare for want of CPU must be large](rare-blocks-must-be-large.md) | In force |
+| [Blocks that are rare for want of CPU must be large](rare-blocks-must-be-large.md) | In force, but for [a least room that the quicker blocks assure](room-on-a-crowded-machine.md) |
 | [Why the replicas' cost did not halve](why-the-cost-did-not-halve.md) | A record of what is left |
 | [A client asks again for news that it has lost](lost-news.md) | In force |
 | [In ISO 20022, a transaction's own time and id are its key](iso-20022.md) | In force for the key |
@@ -57,7 +57,7 @@
 |---|---|
 | [A member signs one thing in each round, even to give it up without a shard](one-signature-a-round.md) | In force, and [modelled](../crates/protocol/tests/models/council.rs) |
 | [Whatever cannot be undone goes by a clock that cannot leap](the-steady-clock.md) | In force |
-| [The ledger keeps once-keys, so that no client has to imitate "insert if absent"](once-keys.md) | In force |
+| [The ledger keeps once-keys, so that no client has to imitate "insert if absent"](once-keys.md) | In force, with [a denser tree](cheap-once-keys.md) |
 | [A successor network opens with its predecessor's once-keys](a-successor-inherits-once-keys.md) | In force |
 | [ISO 20022 runs on once-keys, and the switch closes its register](iso-20022-on-once-keys.md) | In force |
 | [Home admits an id a minute ahead, and nobody holds a request for its date](nobody-holds-a-request.md) | In force |
@@ -67,6 +67,7 @@
 | [Adding a shard to a running network](adding-a-shard.md) | In use |
 | [The pause before a cooperative moves](pausing-for-a-move.md) | In use |
 | [Copying a cooperative, and finding its history afterwards](moving-a-cooperative.md) | In use |
+| [Sealed names](sealed-names.md) | In use, between cooperatives that have opted in |
 
 ## The ledger
 
@@ -77,6 +78,8 @@
 | [Each cooperative's entries are numbered, and certified in one leaf for each block](entries-beside-decisions.md) | In force, but for [the hashing](hashing-in-groups.md) and [the cap on disk](a-catalog-in-the-ledger.md) |
 | [Block time may step back, and forgotten ids are spans of dates](dates-that-step-back.md) | In force |
 | [A network holds at most 2⁵³ − 1 minor units, so that JSON numbers are exact](money-below-2-53.md) | In force |
+| [Once-keys stay in a persistent trie, which is packed, and walked for a whole block at once](cheap-once-keys.md) | In force |
+| [The paying shard keeps a position, and the agent's orders are steps](caps-and-the-agents-orders.md) | In use, from format 3 on, since 1f2746397 |
 
 ## Consensus and the pacemaker
 
@@ -88,8 +91,9 @@
 | [The block interval jumps when CPU runs short, and leaders agree on it by a median](a-machine-that-runs-short.md) | In force |
 | [Between sites, all shards propose at the same moments, and every vote goes to everyone](blocks-in-step.md) | In force, but for [the length of the interval](early-proposals.md) |
 | [A view ends by agreement, and its wait follows recent views](a-view-ends-by-agreement.md) | In force |
-| [The two leaders that explain the most bad turns sit out a minute](a-bench-by-cover.md) | In force |
-| [Between sites a leader keeps its slot, and slots are a third shorter](early-proposals.md) | In force |
+| [The two leaders that explain the most bad turns sit out a minute](a-bench-by-cover.md) | In force, but for [how a benched leader is skipped](skipping-takes-allies.md) |
+| [Between sites a leader keeps its slot, and slots are a third shorter](early-proposals.md) | In force, but for [the interval](skipping-takes-allies.md), which lost on real machines |
+| [A replica skips a benched leader only with allies, and a block between sites has 60 ms](skipping-takes-allies.md) | In force |
 
 ## What a block costs
 
@@ -110,6 +114,10 @@
 | [What a transfer costs the replicas, by work item](what-a-transfer-costs.md) | Record |
 | [A replica's thread reads and writes its own sockets](one-loop.md) | In force |
 | [The giant's slowest loop is its relay's, and it waits for a core more than it is full](the-giants-loop.md) | In force |
+| [A block's inputs are encoded and digested once](blocks-as-bytes.md) | In force |
+| [A certificate is checked in one batch, by the library that suits the processor](checking-signatures.md) | In force |
+| [The executor keeps its drafts, and touches less memory](a-flatter-executor.md) | In force |
+| [A least room for blocks on a crowded machine gained nothing](room-on-a-crowded-machine.md) | In force |
 
 ## The log, and recovery
 
@@ -123,6 +131,7 @@
 | [Snapshots are closer together and clients resend at once, to recover sooner from a power cut](after-a-power-cut.md) | In force |
 | [The write-ahead log writes zeros ahead of itself](zeros-ahead-of-the-log.md) | In force |
 | [A process that has lost no vote votes at once, by a marker in its machine's memory](a-cheap-restart.md) | In force |
+| [A snapshot's accounts are packed, and checked before a table is built of them](a-large-replica-comes-back.md) | In force |
 
 ## The archive
 
@@ -161,6 +170,7 @@
 | [A queue of requests must not slow the shard that drains it](a-queue-must-not-slow-the-shard.md) | In force, but for [its waits](a-view-ends-by-agreement.md) and [its allowances](a-queue-for-each-cooperative.md), which are gone |
 | [Each cooperative has one queue, and a shard drops what it cannot start](a-queue-for-each-cooperative.md) | In force, but for what [a measured window](bounding-the-debt.md#mechanisms) has replaced |
 | [A client keeps under a second of its shard's work in flight](bounding-the-debt.md) | In force |
+| [A stall of a gateway is no overload, and a window that could tell is unfinished](what-counts-as-a-queue.md) | The line's rule is in force |
 
 ## Gateways and clients
 
@@ -198,6 +208,9 @@
 | [A quiet gateway coalesces its wake-ups on one site too](a-lone-gateway-by-default.md) | In force |
 | [A provider's cooperatives of one shard share a thread, a client and a sync](a-providers-pool.md) | In force |
 | [Every call goes to its cooperative's shard, whoever makes it](one-mode-in-the-client.md) | In force since `b72460ad` |
+| [A bank's ordinary pacs.008](an-ordinary-pacs008.md) | In use |
+| [Finding a payment](finding-a-payment.md) | In use |
+| [The clients of one process check each certificate once](shared-certificates.md) | In force since `a0ac7a369` |
 
 ## Commands and operations
 
@@ -218,6 +231,7 @@
 | [Leads about the council](leads-about-the-council.md) | In force |
 | [Leads about operating, and their verdicts](leads-about-operating.md) | In force |
 | [Payrolls on once-keys](payrolls-on-once-keys.md) | In force |
+| [Who is busiest, and the moves that balance the load](planning-moves.md) | In use |
 
 ## Testing and measuring
 
@@ -376,7 +390,7 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [H88. A replica was not ready a minute after its disk had room again](bug-h88-not-ready-after-a-full-disk.md) | Fixed in the check, whose fault it was |
 | [H89. Lookups of old transfers stopped their cooperative's payments](bug-h89-old-lookups-stopped-payments.md) | Fixed |
 | [H90. A large batch blocked a webhook for good](bug-h90-a-batch-too-large-for-its-receiver.md) | Fixed |
-| [H92. After a move and a prune, a quiet cooperative's reports of today are too old](bug-h92-today-is-too-old-after-a-move.md) | Open, and no test of the suite shows it |
+| [H92. After a move and a prune, a quiet cooperative's reports of today are too old](bug-h92-today-is-too-old-after-a-move.md) | Fixed |
 | [H93. A relay panicked when a payee had moved](bug-h93-a-relay-panicked-after-a-move.md) | Fixed |
 | [L1: a replica vouched for history that it had only in memory](bug-l1-vouching-from-memory.md) | Fixed |
 | [L2: a refilled open segment was lost in a restart of all](bug-l2-refilled-open-segment.md) | Fixed |
@@ -431,6 +445,7 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [L52. A copied webhook skipped a successor's first entries](bug-l52-a-webhook-on-a-successor.md) | Fixed |
 | [L53: one lost segment kept every later open segment from being copied](bug-l53-one-lost-segment-loses-the-last.md) | Fixed |
 | [L54. Two exports at once lost each other's files](bug-l54-two-exports-at-once.md) | Fixed |
+| [L58. A move could hand a wrong booked date on](bug-l58-a-move-handed-on-a-wrong-date.md) | Fixed |
 | [N8: a payroll whose payers have all moved to another cooperative](bug-n8-payers-that-move.md) | Fixed by [payrolls on once-keys](payrolls-on-once-keys.md) |
 | [N13: transfers are refused while their shards have quorums](bug-n13-refusals-with-quorums.md) | Open |
 | [N17: a payer is shown debited while the payee's shard is down](bug-n17-in-flight.md) | A [limit](../SECURITY.md#limits-of-the-fault-model) |
@@ -515,8 +530,9 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [T60: two shards that each need a very slow disk take 17 s](bug-t60-two-slow-shards.md) | Open |
 | [T61: fewer of a burst commit if it has waited for its shard](bug-t61-a-stall-costs-commits.md) | Fixed by [the client's window and backlog](bounding-the-debt.md) |
 | [T63. A gateway that was starting signed with a key that had been replaced](bug-t63-a-starting-gateway-signed-with-the-old-key.md) | Fixed |
-| [T64. A moved cooperative's reports need its former shard](bug-t64-reports-need-the-former-home.md) | Open, and no test of the suite shows it |
-| [T65. Distant liars that hold out break the ten seconds, and more often with the new bench](bug-t65-liars-that-hold-out.md) | Open, and untraced |
+| [T64. A moved cooperative's reports need its former shard](bug-t64-reports-need-the-former-home.md) | Fixed |
+| [T65. Distant liars that hold out break the ten seconds after an outage](bug-t65-liars-that-hold-out.md) | Open |
+| [T66. A move's try just after a slow recovery can break the 10 s](bug-t66-a-try-just-after-a-recovery.md) | Open, and no test of the suite shows it |
 | [U4. The console, tried in a browser](bug-u4-the-console-in-a-browser.md) | Fixed |
 | [U6. Two commands did not follow amendments](bug-u6-commands-that-did-not-follow.md) | Fixed |
 | [U7: small gaps in the connectors](bug-u7-small-gaps-in-the-connectors.md) | Fixed |
@@ -665,6 +681,7 @@ Those that are open are the [known issues](../docs/known-issues.md).
 
 | Entry | Status |
 |---|---|
+| [Each change of the first redesign by itself, on separate machines](runs/each-change-by-itself.md) | Record |
 | [Moves, an upgrade and floods, from outside](runs/moves-and-upgrades-from-outside.md) | Record |
 | [Where the main job's time goes, on separate machines](runs/the-time-of-the-main-job.md) | Record |
 | [What format 3 and once-keys cost](runs/what-format-3-costs.md) | Record |
