@@ -260,32 +260,33 @@ def take_stock(network: Network) -> None:
     record.update(watched=watched, entries=entries, finals=finals, bad_receipts=bad, **copies)
 
 
-os.chdir(tempfile.mkdtemp(prefix=f"{sys.argv[2]}-{once.SEED}-"))
-say("in", os.getcwd())
-record, callers = {}, watch.Callers(float(os.environ.get("RATE", 60)), chance.random())
-World.network = network = Network(OLD if sys.argv[2] == "upgrade" else NEW)
-for cooperative in EVERYONE:
-    threading.Thread(target=watch.follow, args=(cooperative, once.fork(chance)), daemon=True).start()
-try:
+if __name__ == "__main__":
+    os.chdir(tempfile.mkdtemp(prefix=f"{sys.argv[2]}-{once.SEED}-"))
+    say("in", os.getcwd())
+    record, callers = {}, watch.Callers(float(os.environ.get("RATE", 60)), chance.random())
+    World.network = network = Network(OLD if sys.argv[2] == "upgrade" else NEW)
+    for cooperative in EVERYONE:
+        threading.Thread(target=watch.follow, args=(cooperative, once.fork(chance)), daemon=True).start()
     try:
-        {it.__name__: it for it in (moves, ambush, upgrade, resume, flood)}[sys.argv[2]](network)
-    except CannotRun as error:
-        once.errors.append(f"it could not go on: {error}")
-    list(map(Node.start, network.all_gateways))
-    time.sleep(5)
-    once.repeat_all("every debt again", once.debts)
-    take_stock(network)
-    entries = network.statements()
-    once.errors += [f"{it.name} ended by itself" for it in network.replicas + network.gateways if it.process.poll() is not None]
-    for words in ("archive verify", "archive export --live --out export"):
-        once.errors += [words] * bool(network.attempt(words))
-finally:
-    network.stop()
-    print(*once.errors, sep="\n")
-    Path("watched.json").write_text(json.dumps(record))
-once.errors += [f"{it} has a panic" for it in network.home.glob("*.log") if re.search("panicked", it.read_text())]
-owed = {it.name: {"kind": it.kind, "by_line": getattr(it, "by_line", False), "versions": it.versions} for it in once.debts}
-Path("record.json").write_text(json.dumps({"opening": OPENING, "debts": owed, "calls": calls, "entries": entries, "faults": dealt}))
-verdict = judge.report(json.loads(Path("record.json").read_text())) | watch.report(record) or 2 * bool(once.errors)
-print("errors", once.errors, "stories skipped", callers.skipped, "verdict", verdict)
-sys.exit(verdict)
+        try:
+            {it.__name__: it for it in (moves, ambush, upgrade, resume, flood)}[sys.argv[2]](network)
+        except CannotRun as error:
+            once.errors.append(f"it could not go on: {error}")
+        list(map(Node.start, network.all_gateways))
+        time.sleep(5)
+        once.repeat_all("every debt again", once.debts)
+        take_stock(network)
+        entries = network.statements()
+        once.errors += [f"{it.name} ended by itself" for it in network.replicas + network.gateways if it.process.poll() is not None]
+        for words in ("archive verify", "archive export --live --out export"):
+            once.errors += [words] * bool(network.attempt(words))
+    finally:
+        network.stop()
+        print(*once.errors, sep="\n")
+        Path("watched.json").write_text(json.dumps(record))
+    once.errors += [f"{it} has a panic" for it in network.home.glob("*.log") if re.search("panicked", it.read_text())]
+    owed = {it.name: {"kind": it.kind, "by_line": getattr(it, "by_line", False), "versions": it.versions} for it in once.debts}
+    Path("record.json").write_text(json.dumps({"opening": OPENING, "debts": owed, "calls": calls, "entries": entries, "faults": dealt}))
+    verdict = judge.report(json.loads(Path("record.json").read_text())) | watch.report(record) or 2 * bool(once.errors)
+    print("errors", once.errors, "stories skipped", callers.skipped, "verdict", verdict)
+    sys.exit(verdict)
