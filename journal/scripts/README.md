@@ -22,6 +22,8 @@ It needs only faketime. Its `OLD_BIN` has the binaries of 76339acc, and its `CON
 
 `moves-from-outside/run.py SEED SCENARIO` adds moves, an added shard, floods, feeds and webhooks to that. It needs the same.
 
+`caps-from-outside/run.py SEED SCENARIO` adds caps, blocks, names and searches. It also needs the Python client.
+
 `clocks/wrong-dates.py BINARIES SEED SECONDS` moves each shard's clocks at random, and holds final figures, reservations and returns to their promises. It needs faketime and duckdb.
 
 `clients/stalls.py` stops gateways or replicas again and again during a run of the lab, and says what was refused.

@@ -2,6 +2,7 @@
 # Prints what a calm network answers at the edges of caps, names and searches, for a reader to hold against the manual. Run it in an empty folder.
 T=$TALLYPORT_BIN/tallyport
 start() {
+  : > dev.log
   $T dev --shards 2 --cooperatives 4 --currency EUR --gateways 1,2,3 "$@" > dev.log 2>&1 &
   until grep -q ready dev.log; do sleep .3; done
 }

@@ -32,7 +32,9 @@ def judge(chance, before: dict) -> None:
         by_cursor.get((who, it["cursor"])) == it or wrong("an entry has changed", it, by_cursor.get((who, it["cursor"])))
     for event in [it for it in watch.hooks if it["type"] == "entry.created" and not notes["resumes"]]:
         told = {name: it for name, it in event["data"].items() if name != "name"}
-        by_cursor.get((home(told["account"]), told["cursor"])) == told or wrong("a webhook differs from the statement", told)
+        entry = by_cursor[home(told["account"]), told["cursor"]]
+        # A gateway of 76339acc sends no booked date.
+        entry == {"booked_ms": entry["booked_ms"]} | told or wrong("a webhook differs from the statement", told)
     for mine in chance.sample(repeatable := [it for it in notes["payments"] if "key" in it], min(100, len(repeatable))):
         repeat(chance, mine)
     for mine in notes["payments"]:
