@@ -128,7 +128,7 @@ def test_what_paid_before_the_register_is_not_said_to_be_unpaid(client: Client) 
     payer, payee = fresh(1), fresh(3)
     paid = payment(payer, payee, "1")
     send_unfiled(client, paid, payer, payee)
-    refused = {"IntrmyAgt1": {"FinInstnId": {"BICFI": "AAAADEFF"}}}
+    refused = {"CdtrAgt": {"FinInstnId": {"ClrSysMmbId": {"MmbId": "2"}}}}
     assert statuses(client, pacs008(restamped(paid) | refused)) == ["RJCT AM05"]
 
     first = payment(payer, payee, "10000")
