@@ -392,6 +392,7 @@ Those that are open are the [known issues](../docs/known-issues.md).
 | [H90. A large batch blocked a webhook for good](bug-h90-a-batch-too-large-for-its-receiver.md) | Fixed |
 | [H92. After a move and a prune, a quiet cooperative's reports of today are too old](bug-h92-today-is-too-old-after-a-move.md) | Fixed |
 | [H93. A relay panicked when a payee had moved](bug-h93-a-relay-panicked-after-a-move.md) | Fixed |
+| [H94. A search stops at a pruned stay](bug-h94-a-search-stops-at-a-pruned-stay.md) | Open |
 | [L1: a replica vouched for history that it had only in memory](bug-l1-vouching-from-memory.md) | Fixed |
 | [L2: a refilled open segment was lost in a restart of all](bug-l2-refilled-open-segment.md) | Fixed |
 | [L3: a refilled file was not synced, so a power cut lost it](bug-l3-refilled-file.md) | Fixed |
@@ -681,6 +682,7 @@ Those that are open are the [known issues](../docs/known-issues.md).
 
 | Entry | Status |
 |---|---|
+| [Caps, names and searches, from outside](runs/caps-names-and-searches-from-outside.md) | Record |
 | [Each change of the first redesign by itself, on separate machines](runs/each-change-by-itself.md) | Record |
 | [Moves, an upgrade and floods, from outside](runs/moves-and-upgrades-from-outside.md) | Record |
 | [Where the main job's time goes, on separate machines](runs/the-time-of-the-main-job.md) | Record |
