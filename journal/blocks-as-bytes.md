@@ -7,6 +7,9 @@ A replica still decodes each block, and history still keeps its newest blocks de
 
 **Status.** In force.
 
+**Key numbers.** [At 40 shards](runs/half-the-cpu.md) a block takes about 850 allocations and 890 KB, where `76339acc` took 1,333 and 1,336. Much of that is the ledger's own changes.
+**What these changes gain by themselves was not measured.** The profile below allows about 4%. Laying a segment out still has 33 thousandths, on another machine, so no gain is shown for that one.
+
 ## The problem
 
 [The study](what-a-transfer-costs.md) counted 1,076 allocations and 825 KB for each replica and block, whose plan is 21 KB. Its prototype saved 5% with an allocator that never reuses memory, and 6% by keeping history as bytes.
@@ -34,7 +37,7 @@ Over half of the allocations are the ledger's own. No row is large, and most of 
 | A segment's shares go into one buffer, with lists that are used again | Ten growing buffers, a copy of each entry, and a hash table for each share |
 | The log fills its last buffer again | Two or three large allocations |
 | A kept frame of one item has it inline | Most frames' allocation for history |
-| A request's signatures are out of line, since 99% have none | 48 bytes of each request, wherever it is moved or kept |
+| A request's signatures are out of line, since 99% have none | About 48 bytes of each request, wherever it is moved or kept |
 | A frame's items are read into a list of the right length | Up to five moves of a large frame |
 
 No stored or certified byte changed. The fixtures of formats 1 and 2 replay, and their segments are built again byte for byte.

@@ -8,6 +8,7 @@ Other processors keep commonware's own arithmetic. Followers still check every f
 **Status.** In force.
 
 **Key numbers.** Without IFMA a certificate takes 87 µs where it took 192, and a leader's 36 frames take 405 where they took 829. With IFMA nothing changes.
+[At 40 shards](runs/half-the-cpu.md) on an EPYC without IFMA, that alone takes a replica to **0.85, 0.85 and 0.88** of its CPU.
 
 ## The problem
 
@@ -63,7 +64,7 @@ Only a later block's certificate proves it then. Until that comes, the replica h
 So the replica would need two tips, a final and a proved one, and everything that leaves it would have to go by the second. That is what it has today, with a notarized block and a final one. The one gain left would be to pass an unchecked certificate to clients,
 who then shun a correct relay for its leader's lie.
 
-By the profile, checking finalizations is about 2% of a replica's CPU. History would still have to check those signatures, at a quarter to a half of the price in large batches. So it was not built, and the lab's liars have no strategy for it.
+A replica that checked no finalization at all took [0.99 and 0.98](runs/half-the-cpu.md) of the CPU, where identical programs differed by 3%. The profile puts it at 2% with IFMA, and 4.5% without. History would still have to check those signatures, at a quarter to a half of the price in large batches. So it was not built, and the lab's liars have no strategy for it.
 
 ## What is left
 

@@ -48,6 +48,9 @@ The profile is not kept in the repository. It is megabytes, and goes stale with 
 The package is built with one unit of code for each crate. It is trained on `lopsided` while leaders fail, and on `national` in batches, both through gateways. It had been trained on `clearing`, which is what we measure.
 The script drops the caller's compiler flags, so the program needs no instruction beyond the architecture's first.
 
+[At 40 shards](runs/half-the-cpu.md) it takes 0.83 to 0.88 of a plain build's CPU, and 0.89 to 0.91 inside one network. So one unit of code added little, and the prototype's 0.82 was not reached by that method.
+Code for x86-64-v3 gained nothing, and nor did splitting cold blocks off.
+
 `panic=abort`, which [the prototype](what-a-transfer-costs.md) had, is left out, since a replica and a provider's gateway both catch their own panics.
 
 ## What did not pay
