@@ -682,6 +682,7 @@ Those that are open are the [known issues](../docs/known-issues.md).
 
 | Entry | Status |
 |---|---|
+| [Replicas' CPU against 76339acc, in a plain build and in the package](runs/half-the-cpu.md) | Record |
 | [Caps, names and searches, from outside](runs/caps-names-and-searches-from-outside.md) | Record |
 | [Each change of the first redesign by itself, on separate machines](runs/each-change-by-itself.md) | Record |
 | [Moves, an upgrade and floods, from outside](runs/moves-and-upgrades-from-outside.md) | Record |
