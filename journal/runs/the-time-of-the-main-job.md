@@ -118,7 +118,55 @@ Each version ran its own lab. The newer one has a client for each shard, so its 
 
 ### What stands in the way
 
-The new bench and the windows were tuned in the simulator, where no machine is slow at random. The next step is to switch each change off by itself on real processes: the bench (`bench_ms = 0`), the windows, and the relaying of proofs to the lab's pools.
+The new bench and the windows were tuned in the simulator, where no machine is slow at random. We then switched [each change off by itself](each-change-by-itself.md).
+
+## After the second redesign
+
+`6fa74bb` has blocks every 60 ms again, a bench that needs allies, cheaper signatures and blocks, and a gateway that waits out its own stalls. It took turns with `eb55f89`, both in plain builds.
+Gateways had 16 machines where they had 8, so these runs are not like those above. The seeds were 6702 with no fault, and 6701 and 6703 with the three faults.
+
+**A transfer costs a tenth less in replicas and a quarter less in gateways. p99 has not improved: it is 305 ms against a limit of 74, and over 500 with faults.**
+
+| | Limit | No fault injected | Three faults, two runs |
+|---|--:|--:|--:|
+| Half of the transfers | 42 | 115 | 117, 115 |
+| 90% of the commits | | 185 | 198, 197 |
+| 99% of the transfers | 74 | **305** | **568, 526** |
+| The last | | 1,081 | 2,035, 1,668 |
+| Failed, of 3 million | 0 | None | 187, none |
+| CPU for a transfer, µs: replicas; gateways | 142 | 454; 437 | 506, 478; 446, 432 |
+| **`eb55f89`:** p50; p99 | | 118; **285** | 137, 118; **1,373, 302** |
+| Failed | | None | 134, none |
+| CPU | | 523; 568 | 602, 530; 618, 561 |
+| Cores that hosts took from the replicas' 128: now; `eb55f89` | | 10.5; 10.9 | 9.4, 6.9; 14.8, 7.5 |
+| **Phases:** typical; typical crossing; the slowest 1% | | | In the second run |
+| The caller is late | 0 | 1; 1; 8 | 1; 1; 1 |
+| From there until home builds its block | 10 | 61; 51; **192** | 61; 53; **249** |
+| Home's consensus | 32 | 41; 40; 41 | 42; 40; **196** |
+| Until the last shard builds its block | 0 | 1; 20; 23 | 1; 21; **109** |
+| That shard's consensus | 32, if it crosses | 1; 42; 29 | 1; 41; **131** |
+| From there until the caller has its answer | 0 | 10; 10; 73 | 10; 10; 12 |
+| **A block is final** on half of the replicas; on 90%; on the last | 32 | 40; 46; 248 | 40; 59; 8,262 |
+| **A replica's next step needed,** %: a slot or a plan; votes; its disk; execution | | 50; 41; 7; 2 | 50; 42; 6; 2 |
+| **The cores** of the replicas' machines; of the gateways', % | | | |
+| Computing, in the product | | 13; 13 | 14; 13 |
+| In the kernel for the product | | 5; 4 | 5; 4 |
+| Idle, with a disk to wait for | | 5; 3 | 5; 2 |
+| Idle otherwise | | 53; 64 | 55; 68 |
+| Steal time | | 8; 8 | 5; 3 |
+| **The slowest 1%,** % of them | | | |
+| A view was lost or skipped | | 34 | **46** |
+| Consensus was slow | | 1 | **45** |
+| They missed a block | | 36 | 8 |
+| The answer was slow | | 19 | 0 |
+| A payer was on another shard | | 10 | 0 |
+
+### Why the last were last, and what stands in the way
+
+- **Machines mostly wait,** so less CPU will not shorten this p99. Half of a typical transfer's time passes before its block is built, where the limit is 10 ms.
+- **With faults, the quieter pair of runs is a loss:** 526 ms against 302. In both of the newer version's runs the slowest transfers spent about 200 ms in home's consensus, where the first table has 106.
+  With a site out, most shards need every replica that is left. Our guess is that one which has given up a view then withholds the vote that makes its block final. That is not traced.
+- **Correct leaders are still benched:** 210 times in the run with no fault.
 
 ## Method
 
