@@ -297,7 +297,7 @@ fn a_signed_move_is_given_up_without_a_shard_that_is_lost() {
 fn a_move_that_would_leave_a_cooperative_short_of_once_keys_is_refused() {
     let scratch = Scratch::new();
     let _dev =
-        scratch.dev("--shards 2 --cooperatives 2000 --accounts-per-cooperative 3 --no-gateways");
+        scratch.dev("--shards 2 --cooperatives 3000 --accounts-per-cooperative 3 --no-gateways");
     fs::write(
         scratch.path("pay.csv"),
         "from,to,amount\n".to_owned() + &"1:1,1:2,1\n".repeat(4_100),
@@ -308,7 +308,7 @@ fn a_move_that_would_leave_a_cooperative_short_of_once_keys_is_refused() {
     // One that arrives is held to it, and so is a resident.
     for wish in ["1 --to 0", "0 --to 1"] {
         let refused = scratch.run(&format!("{AMEND} move {wish}")).exits(2);
-        refused.says("cooperative 1 has 410").says("could have 4995");
+        refused.says("cooperative 1 has 410").says("could have 4996");
     }
     scratch.json(&format!("{AMEND} limits 1 --payroll-keys 5000"), 0);
     assert_eq!(scratch.json(&format!("{AMEND} move 1 --to 0"), 0)["epoch"], 3);
