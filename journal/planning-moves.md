@@ -52,14 +52,32 @@ The test of that takes 2,000 ms of simulated time without the fix, and under 600
 
 **Wrong guesses,** from reading the code before the slowest transfers were listed: that a former home's relay stops, so that the client dials after 1.5 s; and that a held request blocks its frame. Neither happens.
 
-The others' p99 missed its goal of 1.5 times. Every amendment stops the streams for a few blocks, and these runs had one every second. Also, 112 replicas share the machine that 28 had, and more transfers cross shards. The three were not told apart.
+## From 4 shards to 16
+
+These three runs are of afabeab3e, which has that fix and one command for all moves: `growth --accounts 50000 --rate 5000 --seconds 40`, with 48 gateways. Each moved 30 cooperatives. None of 601,000 transfers failed, and the checker found nothing.
+
+| Seed | Before | Transfers that name a mover | The others meanwhile | After | All commands |
+|---|--:|--:|--:|--:|--:|
+| 21 | 24/50/96 | 39/206/336 | 29/318/491 | 41/71/151 | 8.5 s |
+| 22 | 23/47/83 | 42/294/443 | 25/103/179 | 41/79/171 | 9.2 s |
+| 23 | 23/47/73 | 41/277/404 | 25/74/124 | 37/62/121 | 8.5 s |
+
+Movers waited 443 ms at most, for a goal of 2,000. **The others' p99 missed its goal of 1.5 times:** it was 6.4, 2.2 and 1.6 times that from before.
+In each run their slowest transfer came 1 to 2 s into `add-shard`, when 84 replicas start on the same machine, and not during a move. The two phases were not measured apart.
 
 ## The highest rate
 
 [`ceiling.py`](scripts/moving/ceiling.py) gives each shard one core for its seven replicas, and raises the rate in steps. [`growth.sh`](scripts/machines/growth.sh) does the same with a machine for each shard, and has been tried only with five shards on one machine.
 
-With 160 cooperatives at four providers, four shards carried 15,479 transfers a second, and sixteen 22,290, in one run each. That is 1.4 times, for a goal of three. The second run lost 220 core-seconds to its host.
-At 26,748 it failed 17% with p50 at 504 ms. One provider has three quarters of that load on the thread that it had before the moves, which is the first suspect.
+Both rows have 160 cooperatives and `clearing`, whose busiest shard is home to three quarters of the transfers. So the gain is from balancing as well as from more cores. Each figure is one run, in steps of 3 s.
+
+| Load | Four shards | Sixteen | Gain |
+|---|--:|--:|--:|
+| Pooled clients, at afabeab3e | 23,131, and 26,600 failed | 70,759, the last step, with p99 at 284 ms | 3.06 |
+| Four providers' gateways, on an earlier build | 15,479, and 18,575 was too slow | 22,290, and 26,748 failed 17% | 1.44 |
+
+The steps of the first row are 15% apart, so its gain may be as low as 2.7. It may also be higher, since sixteen shards did not reach their limit.
+In the second row the run of sixteen lost 220 core-seconds to its host. One provider has three quarters of that load on the thread that it had before the moves, which is the first suspect, and was not checked.
 
 ## What is left
 
