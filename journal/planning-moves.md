@@ -84,3 +84,9 @@ In the second row the run of sixteen lost 220 core-seconds to its host. One prov
 - A provider keeps its threads as they were until it is restarted.
 - The plan does not check once-keys, so `amend move` may refuse it until limits are stated.
 - [T66](bug-t66-a-try-just-after-a-recovery.md).
+
+## A copy through a very narrow stream
+
+Packed snapshots made the simulator's large seeds too small for a second chunk, so those got 180,000 accounts for each cooperative in place of 50,000.
+With moves, seed 12 then failed: two such cooperatives were still being moved 23 s after the last amendment, through a stream with a weight of 40. With the default weight it passed.
+We infer that the copy was only slow, and did not rule out that it kept beginning again. Seeds with moves keep their 50,000 accounts.
