@@ -57,7 +57,7 @@ A first run was given up, since the rig put a copied folder in a replica's place
 
 - `GET /v1/caps` can give an integer beyond 2⁵³, against docs/gateway.md. After `caps settle 3 --number 1 --paid-in 90071992547409.91`, a cooperative that is owed money has a `net_debit` below -2⁵³.
 - `caps lower 3 --net-debit-cap 90071992547409.91` says `Set`, and the cap is `none`.
-- A whole payroll's lines to one account are judged together against the maximum payment: two lines of 1.00 are declined under a maximum of 1.00. docs/caps.md says that a payroll is judged line by line.
+- A whole payroll's lines to one account are judged together against the maximum payment: two lines of 1.00 are declined under a maximum of 1.00. docs/caps.md said that a payroll is judged line by line, and has been corrected.
 - A gateway that is upgraded from 76339acc logs that its cache of entries "belongs to another cooperative or another network", and fills it again.
 
 ## The tests that were changed
