@@ -77,11 +77,11 @@ install_python() {
 
 lint_python() {
   (cd clients/python && ruff format --check && ruff check && mypy src)
-  (cd outside-check && ruff format --check && ruff check)
+  (cd testing/outside-check && ruff format --check && ruff check)
   ruff format --check journal/scripts
   ruff check journal/scripts
-  ruff format --check --line-length 100 crates clients/generated planted-bugs/run scripts/{journal-index,timeline}
-  ruff check --line-length 100 crates clients/generated planted-bugs/run scripts/{journal-index,timeline}
+  ruff format --check --line-length 100 crates clients/generated testing/planted-bugs/run scripts/{journal-index,timeline}
+  ruff check --line-length 100 crates clients/generated testing/planted-bugs/run scripts/{journal-index,timeline}
 }
 
 # It has a build folder of its own, so that it need not wait for the tests' build. Nothing waits for it
@@ -91,7 +91,7 @@ lint_rust() {
   renice -n 19 -p $BASHPID >/dev/null
   cargo fmt --all --check
   cargo clippy --workspace --all-targets --locked -- -D warnings
-  cargo check --manifest-path fuzz/Cargo.toml --all-targets --no-default-features --locked
+  cargo check --manifest-path testing/fuzz/Cargo.toml --all-targets --no-default-features --locked
   RUSTDOCFLAGS="-D warnings" cargo doc --workspace --locked --no-deps --document-private-items
 }
 
@@ -132,7 +132,7 @@ wait
 [[ $* != --quick ]] || { stop_if_failed && exit; }
 
 # A replica that gets no core makes its clients refuse transfers, so real networks start only now.
-beside step outside-check env TALLYPORT_BIN=target/debug outside-check/run --quick
+beside step outside-check env TALLYPORT_BIN=target/debug testing/outside-check/run --quick
 beside step python-client pytest_in clients/python
 beside step generated-clients pytest_in clients/generated
 step networks nextest networks

@@ -61,7 +61,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: Replica {{ $labels.replica }} signed two votes that contradict each other.
-          runbook: docs/runbook.md#a-lying-replica
+          runbook: docs/runbook.md#a-byzantine-replica
       - alert: ReplicaOut
         expr: tallyport_seen_down + tallyport_seen_behind > 0
         for: 5m
@@ -168,7 +168,7 @@ groups:
         labels: { severity: page }
         annotations:
           summary: A replica of yours holds proof against replica {{ $labels.liar }}.
-          runbook: docs/runbook.md#a-lying-replica
+          runbook: docs/runbook.md#a-byzantine-replica
       - alert: DecisionsSlow
         expr: |
           histogram_quantile(0.99, sum by (shard, le) (rate(tallyport_replica_wait_seconds_bucket[5m]))) > 1

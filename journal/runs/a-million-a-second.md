@@ -29,7 +29,7 @@ every 75 ms, and `least_legs_per_s` at 40,000. The run at 340,000 had it at 60,0
 - **At a million, a backlog formed at the start and had drained by the ninth second.** The longest wait was 6.9 s. Besides the
   refusals, 22 transfers were aborted as `shard_unavailable`.
 - **The machines were not full.** A third of their cores were idle at a million.
-- **A transfer costs a third of what it does at 50,000 a second**, because [a block's fixed cost](../the-fixed-cost.md) is shared by more of them.
+- **A transfer costs a third of what it does at 50,000 a second**, because [a block's fixed cost](../decisions/the-fixed-cost.md) is shared by more of them.
 
 ## What is left
 

@@ -36,9 +36,9 @@ Each run lasted 40 s, and restarted 200 correct replicas.
 
 | Commit | What it had | Over 10 s | Longest wait | Failed |
 |---|---|---|---|---|
-| `fcf5852` | The [first fix for rejoining](../rejoining-among-liars.md) | 271, 251 | 15.1, 13.1 s | 22%, 21% |
+| `fcf5852` | The [first fix for rejoining](../decisions/rejoining-among-liars.md) | 271, 251 | 15.1, 13.1 s | 22%, 21% |
 | `ef90d05` | A shorter stall after a restart | None | 9.6, 9.4, 8.3 s | 11%, 8.0%, 6.8% |
-| `da80705`, `a4fc11a` | [Bounded waits](../waits-that-liars-cannot-grow.md), and [streams that go round liars](../streams-among-liars.md) | None | 6.5, 6.6 s | 3.5%, 2.1% |
+| `da80705`, `a4fc11a` | [Bounded waits](../decisions/waits-that-liars-cannot-grow.md), and [streams that go round liars](../decisions/streams-among-liars.md) | None | 6.5, 6.6 s | 3.5%, 2.1% |
 | `34e4666` | An idle stream repeated sooner | None | 8.1, 6.5, 7.3 s | 6.1%, 2.7%, 3.3% |
 
 The last row is worse than the one before. Its seeds differ, and its cores waited 6 to 27 s for their host against 1 to 14, so we cannot say why.
@@ -53,5 +53,5 @@ Nearly every failure is a transfer that its client refused unsent, while its sha
 | `ee78c8a` | None failed | 2 of 4,000 failed |
 | `73dbb20` | None failed | None of 4,000 failed |
 
-One failure was the check's own mistake, and [the list of bugs](../bugs.md) has the causes of the rest. The last to be fixed, gateway seed 203543, passes partly
+One failure was the check's own mistake, and [the list of bugs](../decisions/bugs.md) has the causes of the rest. The last to be fixed, gateway seed 203543, passes partly
 because the fix changed its traffic. Under liars and pressure together, a vote can still be late often enough to abort several transfers in a row.

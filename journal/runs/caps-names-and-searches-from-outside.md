@@ -2,7 +2,7 @@
 
 An independent test, by a language model that wrote none of the product, ran [`caps-from-outside`](../scripts/caps-from-outside/run.py) on real processes.
 **In nine runs and 65,123 recorded calls, no payment was lost or doubled, no cap was passed, no name was found on a disk, no answer was false, and no process ended by itself.**
-It found one refusal, [H94](../bug-h94-a-search-stops-at-a-pruned-stay.md), and [four small faults](#small-faults).
+It found one refusal, [H94](../bugs/h94-a-search-stops-at-a-pruned-stay.md), and [four small faults](#small-faults).
 
 ## The promises
 
@@ -60,13 +60,16 @@ A first run was given up, since the rig put a copied folder in a replica's place
 - A whole payroll's lines to one account are judged together against the maximum payment: two lines of 1.00 are declined under a maximum of 1.00. docs/caps.md said that a payroll is judged line by line, and has been corrected.
 - A gateway that is upgraded from 76339acc logs that its cache of entries "belongs to another cooperative or another network", and fills it again.
 
+The other three have since been fixed, each with a test that failed before. In JSON, `net_debit` and `headroom` now stop at 2⁵³ − 1 either way. Refusing such a settlement would not have been enough, since later payments move the sum too, and refusing the read would hide the three parts, which are exact.
+The command refuses that amount as a cap, and points to `none`. The gateway says that its cache has the format of another release.
+
 ## The tests that were changed
 
 Every hunk since 7cee1f0d that removes a line from a file of tests was read, up to 5a884b6041, with the changes to the simulator's checks. No seed was changed, and no test was switched off.
 
 | Change | Reading |
 |---|---|
-| 140c2063b0 widens the simulator's `do_dates_disagree` | **Eased.** A move need no longer finish while the destination's booked date catches up after a long outage. That follows a new refusal of the product, [L58](../bug-l58-a-move-handed-on-a-wrong-date.md) |
+| 140c2063b0 widens the simulator's `do_dates_disagree` | **Eased.** A move need no longer finish while the destination's booked date catches up after a long outage. That follows a new refusal of the product, [L58](../bugs/l58-a-move-handed-on-a-wrong-date.md) |
 | ba40153960 has `archive/s3.rs` ask for an entry of each spoiled segment as well as an id | The faults, the count of repairs and the limits are the same. It no longer shows that a lookup alone finds forged entries, which a lookup no longer reads |
 | 9edc891634 cuts the burst of `test_iso20022_far_away.py` from 6,000 payments to 400 | **Eased**, and undone by 5a884b6041 |
 | f3e395f96e starves the gateway for longer in `crowds.rs`, and `line.rs` begins with a line that has already refused | They follow the product's new 1.5 s before a first refusal, and assert the same |

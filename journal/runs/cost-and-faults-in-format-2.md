@@ -5,7 +5,7 @@
 [One more run](#through-400-gateways), through 400 gateways on the same kind of machine, **collapsed and broke the ten seconds**.
 
 **Status.** A record of runs. It is older than changes to the streams' windows (`c3190fee`, `f34d0ce9`) and to changes of seat (`1da8aa67`). It gives no change's gain by itself.
-Surges, slow disks, `site-and-one`, `national`, one gateway's highest rate, memory and the [profile-guided build](../the-build.md) are not measured here.
+Surges, slow disks, `site-and-one`, `national`, one gateway's highest rate, memory and the [profile-guided build](../decisions/the-build.md) are not measured here.
 
 ## The bars
 
@@ -122,4 +122,4 @@ The one shard of `02298fda` had `--set least_legs_per_s=40000`.
 | `amendments` | `b6a0ac1f` | 820, 799, 711 | 448, 428, 438 | 10.2 to 11.3 |
 | | `e2065f73` | 713, 848, 738 | 433, 431, 436 | 10.6 to 10.9 |
 
-So [the fix for a newcomer's refused blocks](../replacing-a-replica.md), which halved p99 on six shards, gains nothing at full size. The bar is still missed, at 3.7 to 5.3 times the healthy p99.
+So [the fix for a newcomer's refused blocks](../decisions/replacing-a-replica.md), which halved p99 on six shards, gains nothing at full size. The bar is still missed, at 3.7 to 5.3 times the healthy p99.

@@ -28,7 +28,7 @@ The figure is the difference in `replica_rss_mb_max`, over 4,990,000 accounts. `
 | `02298fda` | 81 to 83 | 463 / 62, 467 / 65, 468 / 66 | 80, 81, 80 |
 | After | 81 to 83 | 303 / 68, 315 / 67, 314 / 68 | 47.0, 49.6, 49.3 |
 
-The [ledger takes 24 bytes](../sparse-accounts.md#memory), and we had taken that for the replica's cost. But a snapshot is built whole, at 24 more, and the replica that shipped it read a second copy back.
+The [ledger takes 24 bytes](../decisions/sparse-accounts.md#memory), and we had taken that for the replica's cost. But a snapshot is built whole, at 24 more, and the replica that shipped it read a second copy back.
 The bar of 50 is just met, for consecutive numbers in short runs. Scattered numbers would miss it, and so would a checkpoint that coincides with a shipment. Streaming the snapshot would remove both copies.
 
 **200 million accounts on one machine were not run.** At 310 MB each, 280 replicas need up to 87 GB, which the shared machine could not spare.

@@ -42,9 +42,9 @@ Each was matched to its issue by its trace.
 
 | Seeds | What the trace shows | Issue |
 |---|---|---|
-| 1002238, 1002907, 1003463, 1010145 | The council changed three or more of a shard's seats beyond its last final block, and that shard made no more | [H31](../bug-h31-left-behind-two-terms.md) |
-| The seven from 1030019 | All seven seats of a shard changed, about 2 s apart, and transfers or streams were late | [T32](../bug-t32-seats-in-a-row.md) |
-| 1070052 | After an outage of 16 s, beside colluders and with a `stream_weight` of 8, two keys had no outcome in 10 s, and were still being sent | Like [T31](../bug-t31-late-lapses.md) |
+| 1002238, 1002907, 1003463, 1010145 | The council changed three or more of a shard's seats beyond its last final block, and that shard made no more | [H31](../bugs/h31-left-behind-two-terms.md) |
+| The seven from 1030019 | All seven seats of a shard changed, about 2 s apart, and transfers or streams were late | [T32](../bugs/t32-seats-in-a-row.md) |
+| 1070052 | After an outage of 16 s, beside colluders and with a `stream_weight` of 8, two keys had no outcome in 10 s, and were still being sent | Like [T31](../bugs/t31-late-lapses.md) |
 
 ## Does the command's guard prevent T32?
 

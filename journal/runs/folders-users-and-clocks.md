@@ -4,7 +4,7 @@ An independent test, by a language model, of the fixes to W119, L50 and W122. It
 
 | Script | What was tried | Result |
 |---|---|---|
-| [A crowd](../scripts/last-fixes/a-crowd-in-one-folder.sh) | 10 or 20 commands at once: plain, paused and killed, with the lock never free, and beside 0.2.0 | No stale answer and no failure in about 16,000. [W126](../bug-w126-a-crowd-warns-of-0-2-0.md) |
+| [A crowd](../scripts/last-fixes/a-crowd-in-one-folder.sh) | 10 or 20 commands at once: plain, paused and killed, with the lock never free, and beside 0.2.0 | No stale answer and no failure in about 16,000. [W126](../bugs/w126-a-crowd-warns-of-0-2-0.md) |
 | [Users](../scripts/last-fixes/whole-disks-change-users.sh) | 144 starts as three users, with a pipe, a loop of links and a squatted folder in `/dev/shm` | No amnesia. All 305 payments stood |
 | [An image](../scripts/markers/an-image-under-another-user-passes.sh) | Three old disks under another user | All three got amnesia |
 | [Fast commands](../scripts/last-fixes/fast-clocks-of-every-size.sh) | Ten clocks, 5 to 31 s fast | Paid up to 14 s, refused from 15 s. No key was spent |

@@ -1,7 +1,7 @@
 # Format 3 from outside, and under wrong dates
 
 This was an independent test, by a language model that had written none of the code. It used debug builds, on eight cores of a machine whose load was mostly between 50 and 260.
-**No run lost a transfer, paid twice or changed a final figure.** It found [T63](../bug-t63-a-starting-gateway-signed-with-the-old-key.md), and showed that a gap which the journal had listed was a wrong answer, [W138](../bug-w138-pruned-entries-were-booked-ahead.md). It fixed both, and nobody else has checked those fixes.
+**No run lost a transfer, paid twice or changed a final figure.** It found [T63](../bugs/t63-a-starting-gateway-signed-with-the-old-key.md), and showed that a gap which the journal had listed was a wrong answer, [W138](../bugs/w138-pruned-entries-were-booked-ahead.md). It fixed both, and nobody else has checked those fixes.
 
 ## The outside check
 

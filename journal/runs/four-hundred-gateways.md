@@ -29,7 +29,7 @@ Ratios are of pairs with the same seed.
 
 There were 32 virtual machines of 8 cores, in four sites 20 ms apart. Sixteen held the 280 replicas, and sixteen the 400 gateways and their
 callers. Each run had a new network with 20 million accounts, and played `clearing` at 50,000 a second for 30 s, from a cold start.
-The same lab [played and checked](../../docs/measuring.md#through-gateways) both commits. Seeds 411 and 421 had one set of machines, and all other runs another.
+The same lab [played and checked](../../crates/lab/docs/measuring.md#through-gateways) both commits. Seeds 411 and 421 had one set of machines, and all other runs another.
 
 Under *faults*, one machine of replicas loses power from 4 to 7 s, another is paused from 13 to 16 s, and the replicas of one
 site are cut off from 19 to 25 s. The machine that lost power is missing from those runs' replica CPU, for both commits.
@@ -64,7 +64,7 @@ We did not find why seed 412 was slower. It was the first run on its machines, a
 But `1a76bef` lost up to 2.4 there, and had its best run.
 
 `sale` jumps within a second, mostly at a few cooperatives, and averaged 65,600 a second. In `lopsided` most transfers cross shards.
-Neither had anything refused, with under a third of the replicas' cores busy. `1a76bef` had refused [0.15% and 1.6%](../what-the-figures-hid.md) of similar loads.
+Neither had anything refused, with under a third of the replicas' cores busy. `1a76bef` had refused [0.15% and 1.6%](../decisions/what-the-figures-hid.md) of similar loads.
 
 ### Three runs that did not go as planned
 

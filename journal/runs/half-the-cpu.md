@@ -1,7 +1,7 @@
 # Replicas' CPU against 76339acc, in a plain build and in the package
 
 **Finding.** **The targets are missed.** At 40 shards, replicas take 0.86 to 0.91 of the CPU of `76339acc` in a plain build, and 0.71 to 0.80 in the package. The targets were 0.75 and 0.6.
-Inside one network, under the same clients, they take 0.78 to 0.80 and 0.70 to 0.72. Most of the plain build's gain is [the signatures' library](../checking-signatures.md), which a processor with IFMA does not get.
+Inside one network, under the same clients, they take 0.78 to 0.80 and 0.70 to 0.72. Most of the plain build's gain is [the signatures' library](../decisions/checking-signatures.md), which a processor with IFMA does not get.
 
 The new programs are 6fa74bb6, with two switches for the variants below. The machine was a quiet virtual AMD EPYC of 32 cores, without AVX-512 IFMA. The checker found no violation in any run, and no run had faults.
 
@@ -37,13 +37,13 @@ The lab of `76339acc` ran 40 shards in format 2, and each replica of a shard got
 
 The earlier library never ran in the package's training, and the package with it still takes 0.92 of the plain build with it. So training on one kind of processor does not slow the other.
 
-The copy was meant to be a build without [the changes to a block's bytes](../blocks-as-bytes.md). That build failed, for a reason that was not kept, so **those changes were not timed by themselves.**
+The copy was meant to be a build without [the changes to a block's bytes](../decisions/blocks-as-bytes.md). That build failed, for a reason that was not kept, so **those changes were not timed by themselves.**
 
 In one more such run, a replica made **1,333 allocations of 1,336 KB for a block in `76339acc`, and 836 and 867 of 874 and 903 KB in two groups of the plain build.** Each reallocation counts as one, at its new size. The ledger's own changes are in that figure too.
 
 ## What is left
 
-These are thousandths of the plain build's 3,280 µs for a block, from 12,483 samples under the old lab. [The floor](../what-a-transfer-costs.md) is about 1,500 µs.
+These are thousandths of the plain build's 3,280 µs for a block, from 12,483 samples under the old lab. [The floor](../decisions/what-a-transfer-costs.md) is about 1,500 µs.
 
 | Work | Thousandths |
 |---|--:|

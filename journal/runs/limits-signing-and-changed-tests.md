@@ -12,7 +12,7 @@ The question was whether any [limit](../../SECURITY.md#limits-of-the-fault-model
 | W109 | It holds, since it needs a fork first. | By reading |
 | L36 | It holds. A forgotten vote is at worst a lie. | By reading |
 | H72 | The replica's disk is whole, so the definition of a fault did not cover it. Beside two that are down it stops the shard, and three at once stop it with no other fault. The definition now counts it. | By reading |
-| H74 | It holds only because a key that has just left its seat counts as a fault. A resume ends the halt, but **can undo a confirmed commit** (L56), which was [not known](../bug-h74-misled-before-the-next-term.md). | Two new tests in the shard's `seats::`. They rebuild from the stores and start five replicas under fresh keys, in simulated time and without the commands |
+| H74 | It holds only because a key that has just left its seat counts as a fault. A resume ends the halt, but **can undo a confirmed commit** (L56), which was [not known](../bugs/h74-misled-before-the-next-term.md). | Two new tests in the shard's `seats::`. They rebuild from the stores and start five replicas under fresh keys, in simulated time and without the commands |
 | H82 | It holds. Five mixes of up to two fast clocks and two replicas down paid. Two of each had no outcome, and three fast clocks aborted the transfer as expired. | `two_fast_clocks_or_replicas_that_are_down_do_not_keep_a_shard_from_stepping_back` keeps the five |
 | H8 | It holds. No id is forgotten before its date has come, so a cooperative's clock alone cannot cause it, and two replicas cannot move the date. | By reading |
 | N17 | A cut between two shards causes it with no faulty replica. It completes after a resume too, but never if the payee's shard is lost for good. | By reading |
@@ -21,7 +21,7 @@ The question was whether any [limit](../../SECURITY.md#limits-of-the-fault-model
 
 | Case | Result |
 |---|---|
-| 0.2.0 signs, in format 3 | **It broke the rule** ([L55](../one-signature-a-round.md#what-an-independent-test-found)). On 14 processes, four members signed an amendment and then a give-up of its round without shard 1, and `submit` said "Given up". With the fix it says that a signature is false |
+| 0.2.0 signs, in format 3 | **It broke the rule** ([L55](../decisions/one-signature-a-round.md#what-an-independent-test-found)). On 14 processes, four members signed an amendment and then a give-up of its round without shard 1, and `submit` said "Given up". With the fix it says that a signature is false |
 | 0.2.0 signs, in format 2 | L27 remains, and the shards' old defences are gone. No rule of format 2 can end it, so SECURITY.md says so |
 | The switch itself | Nothing was found by reading. A fence ends with its epoch, so no list of format 2 reaches format 3 |
 | No council | Nothing was found by reading. Two sets of five replicas of a shard share three, and each keeps the same record beside its key |
@@ -48,8 +48,8 @@ The changes since `76339acc` to tests, checkers and planted bugs were read, and 
 | `giving_up.rs`, `following.rs`, `way_back.rs` and the runbook's model | They leave out only what the signing rule forbids, or make members lose their records in order to keep the old case |
 | Lapses, the fence's gossip, and the clients of 0.1.0 | They went with their code |
 | `a_stalled_shard_gets_no_second_new_seat` | It no longer expects words of a wait that was deleted. It still demands that the epoch stays |
-| ISO 20022 | Every test in [its table](../iso-20022-on-once-keys.md#every-earlier-bug-and-its-test) exists, and no test was deleted. In format 3, W110's first test expects a rejection where it expected a payment, which the changelog has |
-| Payrolls | Every test in [their table](../payrolls-on-once-keys.md#every-past-bug-and-its-test) exists, and the table has every bug of the command. The deleted tests were of the record, eras, `--key` and `--receipt`, or were renamed. W101 has none, and cannot recur. The random test kept each of its checks |
+| ISO 20022 | Every test in [its table](../decisions/iso-20022-on-once-keys.md#every-earlier-bug-and-its-test) exists, and no test was deleted. In format 3, W110's first test expects a rejection where it expected a payment, which the changelog has |
+| Payrolls | Every test in [their table](../decisions/payrolls-on-once-keys.md#every-past-bug-and-its-test) exists, and the table has every bug of the command. The deleted tests were of the record, eras, `--key` and `--receipt`, or were renamed. W101 has none, and cannot recur. The random test kept each of its checks |
 | W125 | Its test gives `--expect-unpaid` the figure of the books. A clerk who copies the figure from the refusal pays the line again, as that entry admits |
 | U23 | Its random tests went, since the simulated machines no longer have keys. One test on real processes has `--as` in their place |
 | The ledger's `mayhem` | Half of its seeds now run in each format, and there are no more of them |

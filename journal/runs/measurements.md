@@ -17,7 +17,7 @@ advance, on credits to its open accounts. *Beat*: the block interval. *Player*: 
 All of these are 40 shards of 7 replicas with 20 million accounts, offered 50,000 transfers a second.
 The 280 replicas and the load shared one virtual machine with 32 cores and one ext4 disk: Intel Xeon for the
 latest figures, and AMD EPYC for the earlier ones. The load came from 6 clients, which pool all 400 cooperatives and
-bypass the gateway. [Through 400 gateways](../what-the-figures-hid.md) the figures are much worse.
+bypass the gateway. [Through 400 gateways](../decisions/what-the-figures-hid.md) the figures are much worse.
 
     cargo build --release
     target/release/tallyport-lab run --out /tmp/o --workload clearing --rate 50000 --seconds 60 --seed S \
@@ -30,8 +30,8 @@ work, and [a slower one](#on-a-full-machine) is full.
 ## At `f7c1861`, against the baseline and PostgreSQL
 
 Ours and `baseline` ran in turn, for 20 s, on seeds 1941 to 1943. None had a violation or a failure.
-[PostgreSQL](../../postgres/README.md) played the same traces straight after. It is one copy with no signatures, and its CPU is its server's.
-Its refusals on `hot-merchant`, here and below, [come from our harness](../a-fair-postgres.md#what-was-still-unfair).
+[PostgreSQL](../../testing/postgres/README.md) played the same traces straight after. It is one copy with no signatures, and its CPU is its server's.
+Its refusals on `hot-merchant`, here and below, [come from our harness](../decisions/a-fair-postgres.md#what-was-still-unfair).
 
 | Run | Version | Committed/s | p50 | p99 | CPU | Client CPU |
 |---|---|---|---|---|---|---|
@@ -48,7 +48,7 @@ So on this machine we have under a third of the baseline's p99, **for the same r
 no longer costs was spent on more blocks. Given only 19 cores the beat slows, and `clearing` cost 290, 292 and 290 µs, with a p99 of 449, 872 and 1,009 ms.
 
 - **The surge** offers 280,000 a second for 30 s of 60, on seeds 1931 to 1933. 218,000, 224,000 and 218,000 a second committed, and 96,000 to 97,000 in the
-  worst second. The longest waits were 7.6, 7.1 and 7.1 s, and latency was normal for good [4 s after each](../a-log-that-goes-round.md).
+  worst second. The longest waits were 7.6, 7.1 and 7.1 s, and latency was normal for good [4 s after each](../decisions/a-log-that-goes-round.md).
   That is a rate in overload. The last that we measured as sustainable is [130,000](#earlier-at-c006061).
 - **One shard**, offered 102,000 a second for 60 s, committed 101,012 with a p99 of 321 ms, in one run.
 - **Four shards at 100 a second** had a cross-shard median of 51, 48 and 51 ms, in three runs of 30 s side by side. **Idle** for 10 s,
@@ -104,7 +104,7 @@ This differs only in that its snapshots are not compressed. Each run lasted 60 s
 ### What is missed
 
 - **CPU** under `clearing` is 347 to 382 µs, inside the limit of 450 and above the aim of 290. Most of it is
-  [for each block](../cost-of-a-block.md). In an earlier profile, executing took a fifth, signatures a sixth, the sockets a sixth, and the log 7%.
+  [for each block](../decisions/cost-of-a-block.md). In an earlier profile, executing took a fifth, signatures a sixth, the sockets a sixth, and the log 7%.
 - **Ten minutes** ran once on this log, and not three times. The last three runs were [at `58fb586`](#on-a-full-machine).
 - **On a machine that this load fills** a flood can more than double its neighbours' p99, and liars can get over 0.1% refused. On 16 cores, three floods
   gave 1.8, 2.9 and 1.7 times. The [slower machine](#on-the-slower-machine) was not run again.
@@ -157,13 +157,13 @@ the system, and a percentile is "never" where those reach it.
   6, 6 and 4 s, but **stayed there only from 13 s, 6 s and never**: the first run had four more seconds at up to 543 ms, and the third's last two were at 1.6 s.
   Three more surges, with the machine sampled, committed 214,000 to 217,000, with longest waits of 8.3, 9.2 and 7.8 s. **The slow seconds
   follow the disk.** In the first two a write took up to 5 and 9 ms after the surge, instead of 0.2, with a third of the cores idle, and p99
-  rose with it: normal from 13 s, and never. In the third writes stayed quick, and p99 was near 240 ms after 6 s. [New blocks](../a-log-that-goes-round.md) were what slowed it.
+  rose with it: normal from 13 s, and never. In the third writes stayed quick, and p99 was near 240 ms after 6 s. [New blocks](../decisions/a-log-that-goes-round.md) were what slowed it.
 - **Four shards at 100 a second** had a cross-shard median of 48, 49 and 51 ms, in three runs side by side. **Idle** for 15 s,
   the 280 replicas took 2.4, 2.5 and 2.5 cores.
 - **Ten minutes** were not run again. The replica is as it was [at `58fb586`](#on-a-full-machine).
 
 A series at `ecb0101` was stopped after 17 runs, because one under `liars` had 5 s waits throughout and 0.06% refused. That was
-[a bug](../bugs.md). Its other runs were like those above, and its one surge was normal after 4 s.
+[a bug](../decisions/bugs.md). Its other runs were like those above, and its one surge was normal after 4 s.
 
 ### On the slower machine
 
@@ -181,7 +181,7 @@ Against `baseline`, on seeds 9400 to 9402. `ecb0101` lacks the last two changes 
 
 Six of `baseline`'s nine runs had violations, and none of the others. It is far beyond its capacity here, and the host was hardest on its first round.
 
-What [the client's queue](../a-queue-in-the-client.md) changed there, on seeds 9500 to 9502. There were two series, and no violation:
+What [the client's queue](../decisions/a-queue-in-the-client.md) changed there, on seeds 9500 to 9502. There were two series, and no violation:
 
 | | `b6859b9` | `ecb0101` | `b6859b9` again | `c006061` |
 |---|---|---|---|---|
@@ -201,11 +201,11 @@ player itself is short of CPU, it is within the old client's range.
 - **A flood** took its neighbours' p99 to 2.6 times in one run of three, against 2. On the slower machine it is 2.5 times or more.
 - **Liars** on the slower machine fail up to 0.17%, against 0.1%.
 - **CPU** under `clearing` is 347 to 363 µs, inside the limit of 450 and above the aim of 290. Most of it is
-  [for each block](../cost-of-a-block.md). In a profile, executing takes a fifth, signatures a sixth, the sockets a sixth, and the log 7%.
+  [for each block](../decisions/cost-of-a-block.md). In a profile, executing takes a fifth, signatures a sixth, the sockets a sixth, and the log 7%.
 
 # Earlier, at `58fb586`
 
-Each run lasted 60 s, and these are all of them. **The machine's speed [varies](../waiting-for-a-core.md) by a
+Each run lasted 60 s, and these are all of them. **The machine's speed [varies](../decisions/waiting-for-a-core.md) by a
 factor of two with its host's other tenants**, which the clients' CPU shows: 49 µs in the quickest minute, and 95 in
 the slowest. That explains most of the spread between seeds. "Failed" counts what was refused unsent or aborted by the system, and
 a percentile is "never" where those reach it. One run had a violation: the second surge.
@@ -253,7 +253,7 @@ a percentile is "never" where those reach it. One run had a violation: the secon
   in its first second, and a p99 near 1 s. At 150,000, 5.5% was refused. A quick minute was not tried.
 - **The surge** offers 280,000 a second for 30 s. 202,000, 175,000 and 233,000 a second committed, and 77,000, 72,000
   and 124,000 in the worst second. p99 was back within twice the usual 4 s or less after its end.
-  **In the second, 13 of 7 million transfers took over 10 s**, up to 10.9: [one shard stalled](../a-machine-that-runs-short.md#what-is-left) as it began.
+  **In the second, 13 of 7 million transfers took over 10 s**, up to 10.9: [one shard stalled](../decisions/a-machine-that-runs-short.md#what-is-left) as it began.
 - **One shard** held 100,000 a second in two runs, and 90,000 in the slowest minute. It keeps the ids of a minute's
   transfers, and at this rate they pass the 150 MB.
 - **Four shards at 100 a second** had a cross-shard median of 47, 48 and 50 ms. **Idle**, the 280 replicas took
@@ -277,7 +277,7 @@ Eight of `baseline`'s nine runs had violations, and none of the others. It is be
 [larger than it is](#against-the-baseline) where both keep up. In the last round of `58fb586` the cores waited
 134 s for their host, against 14 and 2 in the other two. PostgreSQL was [not run again](#on-a-slower-machine).
 
-What [the quicker brake](../a-machine-that-runs-short.md) and [not reading waste](../a-flood-at-the-door.md#refusing-is-not-free)
+What [the quicker brake](../decisions/a-machine-that-runs-short.md) and [not reading waste](../decisions/a-flood-at-the-door.md#refusing-is-not-free)
 changed there, on seeds 9100 to 9102, none with a violation:
 
 | Run | Version | p99 | Failed, % | CPU |
@@ -308,7 +308,7 @@ transfer, on all replicas together.
 # Earlier, at `f743f99`
 
 Each run lasted 60 s, and none had a violation. Two of the 32 cores had other work. **The machine's speed
-[varies](../waiting-for-a-core.md) with its host's other tenants**, which the clients' CPU shows: 67 µs in a
+[varies](../decisions/waiting-for-a-core.md) with its host's other tenants**, which the clients' CPU shows: 67 µs in a
 quick minute, and 84 in a slow one. "Failed" counts what was refused unsent or aborted by the system, and
 a percentile is "never" where those reach it.
 
@@ -338,7 +338,7 @@ a percentile is "never" where those reach it.
 - **Liars.** Nearly all that failed was refused in one spell of about 2 s in each run. A third run, of 50 s,
   failed 0.10%, and its spell was a stall of the shared disk, with 174 processes waiting on it. We do not
   know why that comes under liars and seldom otherwise. At `8f78e7f` these runs failed nothing, and the
-  client has [grown quicker to refuse](../overload.md#a-cold-start) since.
+  client has [grown quicker to refuse](../decisions/overload.md#a-cold-start) since.
 - **The outage** lasts 20 s. Transfers that avoided its shard had 0.89 times their calmer p99, holds at
   healthy homes ended within 5.2 s, and all was resolved 1.1 s after its return.
 - **The flood.** The neighbours' p99 was 494 and 457 ms during it, against 192 and 386 on its calmer side.
@@ -359,7 +359,7 @@ bytes per transfer, on all replicas together.
 A second 32-core machine, with no other work, needs about 440 µs for a transfer. At 50,000 a second it is
 full, so this is what the system does with no room to spare.
 
-`baseline`, `f743f99` and [PostgreSQL](../../postgres/README.md) ran there in turn, for 30 s, on seeds 8500 to 8502.
+`baseline`, `f743f99` and [PostgreSQL](../../testing/postgres/README.md) ran there in turn, for 30 s, on seeds 8500 to 8502.
 PostgreSQL is one copy with no signatures, and its CPU is its server's.
 
 | Run | Version | Committed/s | p99 | Failed | CPU |
@@ -377,7 +377,7 @@ Four of `baseline`'s runs had transfers later than 10 s, and none of the others.
 capacity here, which makes the gap [larger than it is](#against-the-baseline) where both keep up.
 
 The other rows ran there at `5d63f99`, three times each for 60 s, on seeds from 8201 to 8315. That was before
-the [client was fixed](../a-client-that-falls-behind.md).
+the [client was fixed](../decisions/a-client-that-falls-behind.md).
 
 | Run | Result | Failed |
 |---|---|---|
@@ -401,7 +401,7 @@ quarter, and waited 16 times as long for its host. Memory, logs and history were
 ## What was missed then
 
 - **CPU** is 375 to 396 µs, inside the limit of 450 and above the aim of 290. Most of it is
-  [for each block](../cost-of-a-block.md), and its profile is flat. Longer blocks nearly reach the aim, at half as
+  [for each block](../decisions/cost-of-a-block.md), and its profile is flat. Longer blocks nearly reach the aim, at half as
   much latency again, and a surge reaches 121 µs.
 - **Liars** fail 0.1 to 0.3%, against 0.1%.
 - **A flood** took its neighbours' p99 to 2.6 times in one run, against 2. On a full machine it gets them refused.
@@ -412,7 +412,7 @@ quarter, and waited 16 times as long for its host. Memory, logs and history were
 # Earlier, at `8f78e7f`
 
 These are all of its runs at 40 shards, and one of a shard alone: 60 s unless stated, none with a
-violation. **The machine's speed [varied](../waiting-for-a-core.md) with its host's other tenants.** The
+violation. **The machine's speed [varied](../decisions/waiting-for-a-core.md) with its host's other tenants.** The
 clients' CPU shows it: 84 µs in a slow minute, and 67 in a quick one. Most of these runs had quick ones.
 
 | Run | Seed | Committed/s | p50 | p99 | p99.9 | Max | Failed | Replica CPU | Client CPU | Peak RSS, MB |
@@ -452,7 +452,7 @@ clients' CPU shows it: 84 µs in a slow minute, and 67 in a quick one. Most of t
   at 25,000 a second p99 was 278, 339 and 287 ms, against 4,135, 1,394 and 6,035. At 50,000 it was 735 ms,
   never (3.6% failed) and 809 ms, while `baseline` committed at most 31,500 a second.
 
-**Missed then.** A surge to 200,000 a second left [one transfer in a thousand later than 10 s](../overload.md#the-busiest-shard).
+**Missed then.** A surge to 200,000 a second left [one transfer in a thousand later than 10 s](../decisions/overload.md#the-busiest-shard).
 So did three of nine runs of `aac751d` on that slower machine, with thousands late, while its host starved it. There `liars`
 failed 0.5 to 1% even at 20,000 a second. CPU is above the aim of 290 µs.
 
@@ -477,7 +477,7 @@ None had a violation, an unknown outcome or a failed transfer.
 | | | 303 | 154 | 813 | 998 | 2,001 | 441 | 67 | 183 MB |
 
 Under churn p99 fell by more than half, and CPU per transfer did not fall at all: what
-[a cheaper block](../cost-of-a-block.md) saved was spent on cutting 16 blocks a second instead of 6. The
+[a cheaper block](../decisions/cost-of-a-block.md) saved was spent on cutting 16 blocks a second instead of 6. The
 client costs a quarter more, and the disk takes 230 MB a second instead of 145.
 
 ## Each fault schedule

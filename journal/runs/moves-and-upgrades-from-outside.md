@@ -2,7 +2,7 @@
 
 An independent test, by a language model that wrote none of the product, ran [`moves-from-outside`](../scripts/moves-from-outside/run.py) on real processes.
 **In ten runs and 976,737 calls, no transfer was lost, doubled or half applied, and no answer was false.** A line of a batch counts as a call.
-It found [a panic of a replica](../bug-h93-a-relay-panicked-after-a-move.md), two refusals ([H92](../bug-h92-today-is-too-old-after-a-move.md), [T64](../bug-t64-reports-need-the-former-home.md)), and [a stall](#a-green-seed-hid-a-stall).
+It found [a panic of a replica](../bugs/h93-a-relay-panicked-after-a-move.md), two refusals ([H92](../bugs/h92-today-is-too-old-after-a-move.md), [T64](../bugs/t64-reports-need-the-former-home.md)), and [a stall](#a-green-seed-hid-a-stall).
 
 ## The promises
 

@@ -64,8 +64,8 @@ Three smaller trials also held:
 | Fault | How it ended |
 |---|---|
 | A successor would pay a payroll that 0.2.0 had paid on the day of the switch, or early for a later pay day. | It was mended before `tallyport payroll` landed. A script then showed the refusal. |
-| [W137](../bug-W137-a-payrolls-key-as-its-name.md): an old `--key TIME/NAME` that was given as `--name` paid again. | Fixed. |
-| [W139](../bug-W139-a-payroll-paid-early-and-pruned.md): a payroll that was paid before its date, and then pruned, paid again. | Fixed. |
+| [W137](../bugs/w137-a-payrolls-key-as-its-name.md): an old `--key TIME/NAME` that was given as `--name` paid again. | Fixed. |
+| [W139](../bugs/w139-a-payroll-paid-early-and-pruned.md): a payroll that was paid before its date, and then pruned, paid again. | Fixed. |
 
 ## Runs that do not count
 

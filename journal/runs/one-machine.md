@@ -109,7 +109,7 @@ Each figure is the median of three runs.
 | p99 with `colluders`, over the same seed's healthy p99 | | 1.88 times | Twice | Met, narrowly |
 | The archive, for a transfer | | 197 bytes | | 310 TB a year |
 
-The gain in p99 is the least certain: seed by seed it is 0.29, 0.43 and 0.50 times, and `1a76bef` had [460 to 639 ms](../the-price-of-remembering.md) on another day.
+The gain in p99 is the least certain: seed by seed it is 0.29, 0.43 and 0.50 times, and `1a76bef` had [460 to 639 ms](../decisions/the-price-of-remembering.md) on another day.
 
 At 500 a second the replicas still make 16 blocks a second in each shard, and take 11 cores. At a hundred times the load they take 18.
 
@@ -202,7 +202,7 @@ The [130,000 a second](measurements.md#earlier-at-c006061) of an earlier day doe
 
 ### The drills
 
-Each [drill](../../docs/measuring.md#losing-gateways) ran once at `8efc0ce`, at 50,000 a second with `--faults liars`. Neither had a violation.
+Each [drill](../../crates/lab/docs/measuring.md#losing-gateways) ran once at `8efc0ce`, at 50,000 a second with `--faults liars`. Neither had a violation.
 
 | Drill | Seed | What was done | What came back | p50 | p99 | Failed |
 |---|---|---|---|--:|--:|--:|

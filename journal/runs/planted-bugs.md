@@ -1,6 +1,6 @@
 # Whole runs of the planted bugs
 
-**Status.** Record. [The manual](../../docs/planted-bugs.md) lists the bugs.
+**Status.** Record. [The manual](../../testing/planted-bugs/README.md) lists the bugs.
 
 ## One build for most bugs
 

@@ -17,7 +17,7 @@ That build passed 700 seeds from 2000000 with no flag, and 60 from 2010000 with 
 
 ## With the whole fix
 
-Two faults of the pacemaker were [fixed next](../bug-t32-seats-in-a-row.md). Seeds 2030080 and 2030238 then passed, and so did [the twelve that had failed](five-thousand-seeds.md), though a seed does not replay across commits.
+Two faults of the pacemaker were [fixed next](../bugs/t32-seats-in-a-row.md). Seeds 2030080 and 2030238 then passed, and so did [the twelve that had failed](five-thousand-seeds.md), though a seed does not replay across commits.
 
 | Flags | First | Count | Failed |
 |---|---|---|---|
@@ -33,6 +33,6 @@ No seed on this page halted a shard, or failed a check of safety.
 
 | Seeds | What the trace shows | Issue |
 |---|---|---|
-| 2030217, 2031033, 2031398 | A seat changed while the load of an outage was being worked off | [T48](../bug-t48-a-seat-just-after-an-outage.md) |
-| 2030246 | No seat changed in those 10 s. After power cuts, correct replicas had two correct leaders on the bench, while two liars stalled. The shard made no block for 8 s | Like [T10](../bug-t10-refusals-with-room.md) |
-| 2033055 | Requests lapsed before any seat had changed | [T50](../bug-t50-lapses-beside-two-new-keys.md) |
+| 2030217, 2031033, 2031398 | A seat changed while the load of an outage was being worked off | [T48](../bugs/t48-a-seat-just-after-an-outage.md) |
+| 2030246 | No seat changed in those 10 s. After power cuts, correct replicas had two correct leaders on the bench, while two liars stalled. The shard made no block for 8 s | Like [T10](../bugs/t10-refusals-with-room.md) |
+| 2033055 | Requests lapsed before any seat had changed | [T50](../bugs/t50-lapses-beside-two-new-keys.md) |

@@ -4,7 +4,7 @@
 reached 500,000 transfers a second and 142 shards.
 
 **Status.** A record of runs, from `d0cd7a7` to `58fb586`. They are of the three-block commit, and their clients bypass the
-gateway, which [flatters every figure](../what-the-figures-hid.md).
+gateway, which [flatters every figure](../decisions/what-the-figures-hid.md).
 
 **Key numbers.** At 50,000 transfers a second in four sites 20 ms apart, under faults, p99 was 607 ms and 0.002% failed. After a
 power cut of every machine, the last transfer was certified within 5.9 to 10.1 s.
@@ -29,9 +29,9 @@ others, who took up to 40% of a machine's time, and their speed differs by up to
 traffic went through a tunnel on the machine's own cores, which also made the delay between sites.
 "Busy" counts all of a machine's work, and the tunnel is 15 to 30% of it.
 
-Networks were [deployed](../../docs/deploying.md) without a dealer, and [loaded](../../docs/load.md) by
+Networks were [deployed](../../docs/deploying.md) without a dealer, and [loaded](../../crates/lab/docs/load.md) by
 `tallyport-lab play` with seed 1 and the code of `d0cd7a7`, unless others are named. Each player pools many cooperatives and bypasses the gateway, which
-[flatters every figure](../what-the-figures-hid.md). Fsync and all verification were on. Each row is one run, and [its summary](separate-machines/summaries.txt) is kept. Times are in ms.
+[flatters every figure](../decisions/what-the-figures-hid.md). Fsync and all verification were on. Each row is one run, and [its summary](separate-machines/summaries.txt) is kept. Times are in ms.
 
 ## Four sites
 
@@ -207,7 +207,7 @@ and there was no violation.
 
 **With half the cores, 142 shards failed.** On 94 cores, before the last fix below, 56% of transfers failed and
 53,405 took over the promised 10 s, up to 23 s. After it, at half the rate, 4.9% failed and none was late.
-[A thousand shards](../a-thousand-shards.md) goes on from here.
+[A thousand shards](../decisions/a-thousand-shards.md) goes on from here.
 
 ## What broke
 

@@ -1,6 +1,6 @@
 # Short waits, early keys and old ISO keys
 
-An independent test, by a language model, of the latest fixes in `d4e32381`. It found [W123](../bug-w123-a-stale-date-rejects-what-paid.md). Each of these was run once, and held.
+An independent test, by a language model, of the latest fixes in `d4e32381`. It found [W123](../bugs/w123-a-stale-date-rejects-what-paid.md). Each of these was run once, and held.
 
 | Fix | Trial | Result |
 |---|---|---|

@@ -34,7 +34,7 @@ Distant sites leave little of the 10 s: the longest wait with quorums in seed 91
 
 | Seeds | Cause | What was done |
 |---|---|---|
-| 920241 | One key at the gateways had no outcome 10 s after quorums were back. Its gateway had just started, and waited 5 s for a pulse before the request waited almost 5 s for a start | **Nothing yet.** It is [T31](../bug-t31-late-lapses.md) |
+| 920241 | One key at the gateways had no outcome 10 s after quorums were back. Its gateway had just started, and waited 5 s for a pulse before the request waited almost 5 s for a start | **Nothing yet.** It is [T31](../bugs/t31-late-lapses.md) |
 | 912018, 915041, 916007 | After its key was replaced, a client went on sending frames that the old key had signed. Its requests lapsed on an idle shard | `14715084` signs them again at once. All three seeds pass there, and a test of the client fails without it |
 | 901076, and the fixed seed 6 | A gateway retried a request without end once it had answered 202. Behind a full stream, its caller had no outcome in 10 s | `fb92e81f` withdraws such a request when it lapses |
 | 911134 | That withdrawal ends a key as `expired` before its time, which the simulator forbade | **The check changed.** It allows that only under tiny limits, with a verified lapse, and if home was not idle |

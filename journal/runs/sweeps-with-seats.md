@@ -34,18 +34,18 @@ Each row is `tallyport-lab sim FLAGS --seed FIRST --seeds COUNT`. A seed replays
 
 | Seeds | Cause | What was done |
 |---|---|---|
-| 944417 | A shard halted after two changes of seat and a power cut | [H31](../bug-h31-left-behind-two-terms.md) |
+| 944417 | A shard halted after two changes of seat and a power cut | [H31](../bugs/h31-left-behind-two-terms.md) |
 | 965013, 965021 | A gateway denied a credit that had been made. It looked back only one day from the id's date, and a shard's date was wrong by months or years | `ff6cf6f9` looks through the account's whole history. So for a credit that does not exist, an account with a long history may get `unavailable` after 8 s, and no denial |
-| 954024, 954038, 954045 | Changes of seat in a row stopped a shard's streams | Nothing yet. It is [T32](../bug-t32-seats-in-a-row.md) |
-| 959009 | Among distant sites and colluders, the load that waited through an outage took over 10 s | Nothing. It matches [T10](../bug-t10-refusals-with-room.md) |
-| 941215, 941323 | Three retired replicas hid a replaced shard from a client | [The client searches sooner](../lost-news.md#a-shard-that-has-moved) |
+| 954024, 954038, 954045 | Changes of seat in a row stopped a shard's streams | Nothing yet. It is [T32](../bugs/t32-seats-in-a-row.md) |
+| 959009 | Among distant sites and colluders, the load that waited through an outage took over 10 s | Nothing. It matches [T10](../bugs/t10-refusals-with-room.md) |
+| 941215, 941323 | Three retired replicas hid a replaced shard from a client | [The client searches sooner](../decisions/lost-news.md#a-shard-that-has-moved) |
 | 950023 | The simulator's auditor started from the genesis, and so refused to look up an id of a cooperative that had joined since | It now asks the replicas first, as `tallyport lookup` does |
 
 ## Earlier findings
 
 | Finding | Cause |
 |---|---|
-| Seed 920241 never ended | [A client missed the news of its own key](../lost-news.md). A run now also ends a minute after its first violation |
+| Seed 920241 never ended | [A client missed the news of its own key](../decisions/lost-news.md). A run now also ends a minute after its first violation |
 | "A lookup proved None", in seed 327 | The id was a newcomer's, as in 950023 |
 | "The data folder is that of another replica", in seeds 204, 211 and 322 | The binary was from before `0f395397`, which lets a damaged disk keep history of a term that it has forgotten. Only seed 204's trace was read |
 | Old entries were refused once three of their signers had retired, in seed 143 | The client now takes three present replicas' word for them |

@@ -5,7 +5,7 @@ This is what the README of `02298fda` said. Each figure holds for the commit tha
 ## Measured
 
 [On one machine](what-the-fixes-cost.md#all-the-fixes-at-1f6e2cb8-in-turn-with-a315713), with 40 shards and no gateways, `1f6e2cb8` was offered 50,000 transfers a second for 20 s, twice under each schedule of faults.
-It has the [fixes](../index.md#bugs) that were made after `a315713`, but for [W22's](../bug-w22-lease-past-a-freeze.md), and took turns with that commit, whose figures are in brackets. Both were built without link-time optimization. Every answer was checked, and no run had a violation.
+It has the [fixes](../bugs/README.md) that were made after `a315713`, but for [W22's](../bugs/w22-lease-past-a-freeze.md), and took turns with that commit, whose figures are in brackets. Both were built without link-time optimization. Every answer was checked, and no run had a violation.
 
 | Faults | Failed | p99 | Longest | CPU per transfer, replicas |
 |---|---|---|---|---|
@@ -43,22 +43,22 @@ Where it did less well:
 - **It needs spare CPU.** At `d58d38e`, with all 280 replicas and their load [held to 20 cores](one-machine.md), up to 9% of transfers failed while leaders were killed, and up to 14%
   while two replicas of every shard lied. Starved machines still break the 10 s, which is T1, T2, T16 and T17 below.
 - **A quiet network is not cheap.** At `a997010` the replicas [took 8 cores](one-machine.md) for 500 transfers a second.
-- **PostgreSQL is far cheaper**, if you can trust one operator. At `8efc0ce`, [with batches and two standbys](../a-fair-postgres.md), a transfer cost it 54 µs, though it then fell short of 50,000 a second.
+- **PostgreSQL is far cheaper**, if you can trust one operator. At `8efc0ce`, [with batches and two standbys](../decisions/a-fair-postgres.md), a transfer cost it 54 µs, though it then fell short of 50,000 a second.
 - **It has not carried a million a second.** At `81f5f1a`, on 288 cores and without gateways, [800,000 a second](a-million-a-second.md) had no failure and a p99 of 1.2 s, in one run of 10 s.
   Its manifest declared faster machines than a deployment now may.
 
-[docs/measuring.md](../../docs/measuring.md) says how to take these figures, and [SECURITY.md](../../SECURITY.md#known-limits) what is not built.
+[crates/lab/docs/measuring.md](../../crates/lab/docs/measuring.md) says how to take these figures, and [SECURITY.md](../../SECURITY.md#known-limits) what is not built.
 
 ## Known issues
 
 These bugs are open, and each breaks a promise made above or in the documents. Each has a test that shows it, which is
-[marked with its id](../../CONTRIBUTING.md#known-issues) as expected to fail. The [journal](../index.md#bugs) has a file for each, and for those that are fixed.
+[marked with its id](../../CONTRIBUTING.md#known-issues) as expected to fail. The [journal](../bugs/README.md) has a file for each, and for those that are fixed.
 A line's figures are of the code as it was when the commit that it names recorded them.
 
 ### Records that can be lost
 
-- **L10.** Three old disks, and no liar, can still undo a confirmed commit that no running peer, no store and no other shard knows of. That is three faults, and [no rule can tell it](../bug-l10-witnesses.md) from an honest restart.
-- **L12.** A shard that has resumed from a backup can resume a second time under the same manifest, if five of its disks are put back from whole-disk images that were made after their vouchers were drawn, and their stores have lost all trace of the first time. That undoes what it committed in between, and a message that a liar has kept from those blocks then makes money. Images from just after a resume do the same with no second one, so [no rule can prevent that harm](../bug-l12-void-after-a-resume.md#what-no-rule-can-prevent), as for L10.
+- **L10.** Three old disks, and no liar, can still undo a confirmed commit that no running peer, no store and no other shard knows of. That is three faults, and [no rule can tell it](../bugs/l10-witnesses.md) from an honest restart.
+- **L12.** A shard that has resumed from a backup can resume a second time under the same manifest, if five of its disks are put back from whole-disk images that were made after their vouchers were drawn, and their stores have lost all trace of the first time. That undoes what it committed in between, and a message that a liar has kept from those blocks then makes money. Images from just after a resume do the same with no second one, so [no rule can prevent that harm](../bugs/l12-void-after-a-resume.md#what-no-rule-can-prevent), as for L10.
 
 ### Wrong payments and wrong answers
 
@@ -87,7 +87,7 @@ See also the [known limits](../../SECURITY.md#known-limits).
 - **T15.** A client that starts while its home is down does not know of its cooperative's other clients, and sends a payroll without waiting for a turn. Sixty such clients sent 12 s of work at the floor of speed to a scripted shard as it came back.
 - **T16.** With liars, replicas that get a sixtieth of a core or less take up to 18 s, and a forty-fifth kept the promise (`adc746b`). The alert `ReplicaShortOfCpu` fires at a tenth. Joint transfers once took 11.8 s after a restart, at `654ca50`.
 - **T17.** A gateway with under about 1% of a core for each thread, at 500 calls a second, takes up to 17 s to answer or refuse (`b182c0f`). The alert `GatewayShortOfCpu` fires long before.
-- **T22.** When 50,000 a second begin at once on 40 idle shards that share 32 cores, with liars or lost disks in each shard, some runs refuse over 0.01% as `overloaded`. At `1f6e2cb8`, three runs with colluders and correct replicas that restart failed 0.87 to 2.2%, where `a315713` failed at most 0.003%. Fixes for other bugs caused part of that, as [T25's runs](../bug-t25-colluders-and-restarts.md) show. One of its two runs under `amnesia` refused 0.056%, which was not traced. Two of its runs under `liars` failed nothing and a third 0.16%, and two held to 20 cores refused 0.43 and 1.1%. Four of six runs of earlier code under `liars`, on a busier host, failed 0.04 to 3.5%.
+- **T22.** When 50,000 a second begin at once on 40 idle shards that share 32 cores, with liars or lost disks in each shard, some runs refuse over 0.01% as `overloaded`. At `1f6e2cb8`, three runs with colluders and correct replicas that restart failed 0.87 to 2.2%, where `a315713` failed at most 0.003%. Fixes for other bugs caused part of that, as [T25's runs](../bugs/t25-colluders-and-restarts.md) show. One of its two runs under `amnesia` refused 0.056%, which was not traced. Two of its runs under `liars` failed nothing and a third 0.16%, and two held to 20 cores refused 0.43 and 1.1%. Four of six runs of earlier code under `liars`, on a busier host, failed 0.04 to 3.5%.
 - **T18.** Liars can spend the waits that grew for a slow block or vote: 12 s just after links that took 4 s have turned quick, 18 s after a replica has come back four times in one stall, and 36 s after five (`0929d50`).
 - **T26.** Links that take far longer than the 200 ms that a deployment allows break the 10 s, since waits grow slowly. With two replicas down and every message taking 1 s, the first transfer took 21 s. With 2 s it took 56 s, and some later ones 28 s. Two liars that come and go put that growth off: a shard that needed a vote of 4 s stalled for 4 minutes, and one of 8 s for 34 minutes. Nothing is lost.
 

@@ -5,7 +5,7 @@
 **Status.** A record of runs of `d76f339e`, in turn with 0.2.0, which is `390b6090`. Some fixes came later.
 
 Each is `scripts/measure NAME --seed SEED --faults FAULTS`, on a plain release build and an otherwise idle machine of 32 cores: 40 shards at 50,000 transfers a second for 20 s, from a cold start. The host took at most 0.1 cores.
-A cell has seeds 9901, 9902 and 9903. The load went through pooled clients, so these runs do not show what [a gateway's syncs](../no-answer-before-its-header.md) cost.
+A cell has seeds 9901, 9902 and 9903. The load went through pooled clients, so these runs do not show what [a gateway's syncs](../decisions/no-answer-before-its-header.md) cost.
 
 | Faults | Version | Median, ms | p99, ms | Longest, ms | Replicas' µs a transfer |
 |---|---|---|---|---|---|
@@ -22,8 +22,8 @@ Two more sets of healthy runs, each on a machine of its own, put one commit in t
 
 | Change | p99 before, ms | p99 after, ms |
 |---|---|---|
-| [The log's seal](../bug-l36-a-seal-for-the-last-write.md), `aa92b50f` | 217 / 209 / 232 | 190 / 191 / 208 |
-| [Witnesses at every start](../bug-l26-a-quick-restart-heeds-witnesses.md), `aa0abebf` | 248 / 233 / 241 | 223 / 423 / 197 |
+| [The log's seal](../bugs/l36-a-seal-for-the-last-write.md), `aa92b50f` | 217 / 209 / 232 | 190 / 191 / 208 |
+| [Witnesses at every start](../bugs/l26-a-quick-restart-heeds-witnesses.md), `aa0abebf` | 248 / 233 / 241 | 223 / 423 / 197 |
 
 We had guessed the seal, which adds a write to every sync. That was wrong. The second set shows neither way, and its runs differ by more than the rise that is to be explained.
 

@@ -1,6 +1,6 @@
 # The promises, checked from outside, commit by commit
 
-[promise-list.md](../../docs/promise-list.md) numbers the promises, and [outside-check](../../outside-check/README.md) is the recorder and the judge that check them today.
+[promise-list.md](../../testing/outside-check/promise-list.md) numbers the promises, and [outside-check](../../testing/outside-check/README.md) is the recorder and the judge that check them today.
 
 ## Every scenario with the new engine
 
@@ -9,8 +9,8 @@ Every scenario but `slump` held at least once. Up to eight runs went at once, on
 
 | Broken runs | Cause |
 |---|---|
-| `resume`, A 9605, twice | [T34](../bug-t34-shunned-after-a-resume.md), which B fixes |
-| `slump`, the second of A 9603 | [T1](../bug-t1-the-slump.md), and worse than before: 12,568 waits took 10 to 30.7 s. The whole surge was sent in time, which some earlier runs did not manage |
+| `resume`, A 9605, twice | [T34](../bugs/t34-shunned-after-a-resume.md), which B fixes |
+| `slump`, the second of A 9603 | [T1](../bugs/t1-the-slump.md), and worse than before: 12,568 waits took 10 to 30.7 s. The whole surge was sent in time, which some earlier runs did not manage |
 | The first of 9500 to 9504, and 9570 | They ran at the lowest priority by mistake, beside a load average of 800 |
 | The first of 9593 to 9597, 9602 to 9604, 9706 to 9708, and B 9606 | Other work starved the machine for minutes, at load averages of 500 to 1,200 |
 | The first of 9600 | One wait of 10.3 s, while gateways said that they were short of CPU |
@@ -239,7 +239,7 @@ A release build ran 14 scenarios on seed 9304, four at a time on eight cores eac
 
 | Scenarios | Longest wait | Verdict |
 |---|---|---|
-| `lapses-liars` | 11.0 s | **P4**, once, which is [T31](../bug-t31-late-lapses.md) |
+| `lapses-liars` | 11.0 s | **P4**, once, which is [T31](../bugs/t31-late-lapses.md) |
 | `lapses`, `overload` | 8.0 and 8.9 s | Held |
 | `upgrade`, `upgrade-large`, `upgrade-amend`, `amendments`, `amend-outages` | 5.1 s | Held |
 | `batches`, `quorum`, `blackout`, `mayhem`, `payroll-outages`, `many-clocks` | 5.8 s | Held |
@@ -273,11 +273,11 @@ No run was left out. The other scenarios were not run again.
 ## Checked on `1f6e2cb`
 
 **In 1,375,756 commits, none was lost, paid twice or half applied.** All 59 scenarios ran on two new seeds, and 114 of those 118 runs kept every promise that is judged. None was void.
-**`mayhem` once credited a frozen account too late, by a bug that it was the first to find, [W22](../bug-w22-lease-past-a-freeze.md). `slump` broke the 10 s on both seeds, by the known issue T1.**
+**`mayhem` once credited a frozen account too late, by a bug that it was the first to find, [W22](../bugs/w22-lease-past-a-freeze.md). `slump` broke the 10 s on both seeds, by the known issue T1.**
 The fourth break, in `shared-date`, was the check's own fault. Outside `slump`, the longest wait was 6.5 s.
 The judge verified 252,057 receipts and 454,354 reads, and replicas were given an empty or old disk 1,116 times. The self-test passed.
 
-Each row has two runs of `outside-check/run --scenario NAME --seed N`, as seed 91 / seed 92, on release binaries that were built without link-time optimization. No run was repeated or left out.
+Each row has two runs of `testing/outside-check/run --scenario NAME --seed N`, as seed 91 / seed 92, on release binaries that were built without link-time optimization. No run was repeated or left out.
 Eight ran at once, on four cores each, but `overload` and `slump` had eight cores. **The 32-core machine also ran tests and simulations**, at loads of 76 to 216. The runs were scheduled ahead of those, at a niceness of −5.
 The columns are those of [the check of `136e28a`](#checked-on-136e28a).
 
@@ -354,7 +354,7 @@ The columns are those of [the check of `136e28a`](#checked-on-136e28a).
 
 ### What the runs of `1f6e2cb` do not show
 
-- Most of [the latest promises](../../docs/promise-list.md#promised-since), P71 to P81, are not judged. No scenario garbles a sector, spoils a backup, or has wrong clocks together with liars.
+- Most of [the latest promises](../../testing/outside-check/promise-list.md#promised-since), P71 to P81, are not judged. No scenario garbles a sector, spoils a backup, or has wrong clocks together with liars.
 - Each network had three shards on one machine. A seed does not fix the timing, so a rare break can be missed: every earlier run of `mayhem` missed W22.
 
 ## Checked on `e1468fd`
@@ -382,7 +382,7 @@ Seed 83 was run because of that.
 
 ## Checked on `205f152`
 
-Five scenarios ran, and four kept every promise that is judged. **`full-disks` broke P5**: a replica exited after its disk had room again. That was [H23](../bug-h23-room-again.md), which has since been fixed, and its file has two later runs.
+Five scenarios ran, and four kept every promise that is judged. **`full-disks` broke P5**: a replica exited after its disk had room again. That was [H23](../bugs/h23-room-again.md), which has since been fixed, and its file has two later runs.
 
 | Scenario | Seed | Commits | Refused | Lost disks | Longest wait | Other waits | Broken |
 |---|---:|---:|---:|---:|---:|---:|---|
@@ -395,7 +395,7 @@ Five scenarios ran, and four kept every promise that is judged. **`full-disks` b
 ## Checked on `f9d3645`
 
 Twelve scenarios ran again after the fixes that followed `fea6b88`, and **each kept every promise that is judged**. No run was left out.
-Four ran at once, on four cores each, beside the test suite. The binaries were built for release without link-time optimization. `slump` still breaks the 10 s, and [T1's file](../bug-t1-the-slump.md) has its runs.
+Four ran at once, on four cores each, beside the test suite. The binaries were built for release without link-time optimization. `slump` still breaks the 10 s, and [T1's file](../bugs/t1-the-slump.md) has its runs.
 
 | Scenario | Seed | Commits | Refused | Lost disks | Longest wait | Other waits | Broken |
 |---|---:|---:|---:|---:|---:|---:|---|
@@ -415,10 +415,10 @@ Four ran at once, on four cores each, beside the test suite. The binaries were b
 ## Checked on `adc746b` and `fea6b88`
 
 **In 784,886 commits, none was lost, paid twice or half applied, and no answer was wrong.** Of 65 runs of 57 scenarios, 57 kept every promise that is judged.
-**The new scenario `shared-date` broke the 10 s, by a bug that it was the first to find, [T24](../bug-t24-keys-of-a-wrong-date.md).** The other breaks, and the void runs, are [explained below](#what-was-broken-in-those-runs).
+**The new scenario `shared-date` broke the 10 s, by a bug that it was the first to find, [T24](../bugs/t24-keys-of-a-wrong-date.md).** The other breaks, and the void runs, are [explained below](#what-was-broken-in-those-runs).
 The judge verified 142,383 receipts and 259,254 reads, and replicas were given an empty or old disk 510 times. The self-test passed its 87 cases, and `--quick` passed.
 
-Each row is one run of `outside-check/run --scenario NAME --seed N`, on release binaries that were built without link-time optimization. No run was left out.
+Each row is one run of `testing/outside-check/run --scenario NAME --seed N`, on release binaries that were built without link-time optimization. No run was left out.
 Four ran at once, on four cores each. **The 32-core machine was busy with builds and tests.** *Load* is the higher of its load averages at a run's start and end.
 The runs that are marked † competed with that work for their cores, and some of their recorders starved. The others were scheduled ahead of it, at a niceness of −10.
 
@@ -503,7 +503,7 @@ On `adc746b`:
    - **A repeat of a key that had been committed under the wrong date got a 202, `pending`**, until that moment came. On each seed 15 repeats waited so for over 10 s, and up to 47 s. Each then had the right outcome.
    - **On seed 62, 63 transfers that were sent under the wrong date waited for up to 42 s** after the clocks were right, and with the recorder's stalls for up to 67 s. That run was slow, and they were still open when the clocks stepped back. By the code, a larger error would make both waits as much longer, and `a315713` has the same rule.
    - No key was `too_late` when the date truly came, so P58 held.
-   - The first wait has [since been fixed](../bug-t24-keys-of-a-wrong-date.md), and both seeds then kept every promise, in one run each. The second did not show in those two runs, and was fixed later: such a transfer is now withdrawn.
+   - The first wait has [since been fixed](../bugs/t24-keys-of-a-wrong-date.md), and both seeds then kept every promise, in one run each. The second did not show in those two runs, and was fixed later: such a transfer is now withdrawn.
 2. **`power` on seed 64 and `full-no-store` on seed 61 broke P4, in the same 11 s.** These two separate networks both stopped deciding on every shard, and went on again, within a second of each other. No fault was being dealt to either.
    47 and 119 transfers took 10 to 11.6 s. Both had their disks in image files on the machine's one disk, so a stall of that disk is the likely cause. Nothing measured it.
 3. **`mayhem` on seed 63 was called broken for its recorder's faults.** That recorder stalled for 148 s in all, and for 31 s at once.
@@ -514,7 +514,7 @@ On `adc746b`:
 
 ### What the check has gained
 
-- **Eight scenarios are new**: `crowd`, `crowd-outages`, `gateway-crashes`, `three-old-disks`, `resume`, `full-no-store`, `lost-objects` and `shared-date`. With them P47, P53 to P58, P60 and P62 are judged, as far as [the list](../../docs/promise-list.md) says.
+- **Eight scenarios are new**: `crowd`, `crowd-outages`, `gateway-crashes`, `three-old-disks`, `resume`, `full-no-store`, `lost-objects` and `shared-date`. With them P47, P53 to P58, P60 and P62 are judged, as far as [the list](../../testing/outside-check/promise-list.md) says.
 - **The judge's verifier knows resumes**, and every receipt's path is searched for a decision without a blind.
 - **The closing questions include every account that anyone tried to open, and every body of a key that has no outcome.** No rule was changed.
 
@@ -547,7 +547,7 @@ and 17 more runs followed on the later `a555523`. **`slump` broke the 10 s on bo
 and one of `full-gateways` broke the first form of a new rule. Every other run kept every promise that is judged.
 The judge verified 157,616 receipts, of which 927 were certificates of absence, and 288,049 reads. Replicas were given an empty or old disk 605 times.
 
-Each row is one run of `outside-check/run --scenario NAME --seed N`, on release binaries that were built without link-time optimization. No run was left out.
+Each row is one run of `testing/outside-check/run --scenario NAME --seed N`, on release binaries that were built without link-time optimization. No run was left out.
 Up to four ran at once, on four cores each, but `slump` and the second `overload` had eight. **The 32-core machine was busy with builds and tests**, at loads of up to 220.
 The columns are those of [the check of `136e28a`](#checked-on-136e28a). On `a555523`:
 
@@ -638,7 +638,7 @@ On `c88790f`:
 
 ### What changed in the check
 
-- **A run can be [void](../../outside-check/README.md#a-run).** Before, the first `overload` would have passed, as `slump` once did on seed 17.
+- **A run can be [void](../../testing/outside-check/README.md#a-run).** Before, the first `overload` would have passed, as `slump` once did on seed 17.
 - **`too_late` is held to its certificate.** P4 and P7 once rejected every `too_late` of a request that was accepted in time. They now accept one with a valid certificate of absence, which is
   a certified outcome, so those two rules accept more than they did. In return the certificate must verify (P1), must be served (P50), and excuses no request that had 10 s of quorums before it expired (P7).
   The callers now fetch it at once.
@@ -651,16 +651,16 @@ On `c88790f`:
 - `far-droppers` and `long-cut` broke promises on `136e28a`, and `payroll-outages` on `a89dbf2`. They held here, but on other seeds.
 - The judge holds a 429 or a 503 for a decided key only to the 10 s. On `c88790f`, `long-cut` had 212 and 391, and `mayhem` had 140 and 326.
 - No scenario has three old disks in one shard, slow disks, links that take seconds, or a resume. So these runs say nothing of the known issues about those.
-- Each network had three shards on one machine. Later commits, and the promises that [the list](../../docs/promise-list.md) marks as not judged, were not checked.
+- Each network had three shards on one machine. Later commits, and the promises that [the list](../../testing/outside-check/promise-list.md) marks as not judged, were not checked.
 
 ## Checked on `a89dbf2`
 
 **In 308,376 commits, none was lost, paid twice or half applied, and the judge found no wrong answer.** Of 26 runs of 26 scenarios, 25 kept every promise that is judged.
-**`payroll-outages` broke P28, by a bug that these runs were the first to find**: a payroll could not be finished on another machine until its minute was over. That was [W19](../bug-w19-inherited-aborts.md), which has since been fixed.
+**`payroll-outages` broke P28, by a bug that these runs were the first to find**: a payroll could not be finished on another machine until its minute was over. That was [W19](../bugs/w19-inherited-aborts.md), which has since been fixed.
 The judge verified 55,288 receipts and 103,180 reads, and replicas were given an empty or old disk 134 times.
 Later commits were not checked, and one of them changes what a gateway sends for a joint transfer whose key has expired.
 
-Each row is one run of `outside-check/run --scenario NAME --seed N`, on release binaries that were built without link-time optimization. No run was repeated or left out.
+Each row is one run of `testing/outside-check/run --scenario NAME --seed N`, on release binaries that were built without link-time optimization. No run was repeated or left out.
 Up to four ran at once, on four cores each. **The project's full tests ran on the same 32-core machine**, whose load was up to 200, so the waits are not those of an idle one.
 `in-turn-hanging`, `id-pile` and `power` also shared their cores with the small networks of the trial below. The columns are those of [the check of `136e28a`](#checked-on-136e28a).
 
@@ -715,7 +715,7 @@ Two earlier forms of that trial did not show it, since their first run did not u
 - **`slump`, `far-droppers` and `long-cut`, which broke promises on `136e28a`, were not run again.** T1, T4 and T7 were still open.
 - These scenarios were not run, for lack of time: `disks`, `first-starts`, `handover`, `blackout`, `full-disks`, `hung-disks`, `long-cut`, `store`, `liars`, `colluders`, `liar-and-disks`, `slump`, `starved-liars`, `short`, `in-turn`, `in-turn-busy`, `in-turn-liar`, `forged-grants`, `droppers`, `distant-hiders`, `far-droppers`. Nor was the self-test.
 - The judge holds a 429 or a 503 for a decided key only to the 10 s. `mayhem` had 150 and 68. A 429 there is T6.
-- Each scenario had one seed, and each network had three shards on one machine. The promises that [the list](../../docs/promise-list.md) marks as not judged were not checked.
+- Each scenario had one seed, and each network had three shards on one machine. The promises that [the list](../../testing/outside-check/promise-list.md) marks as not judged were not checked.
 
 ## Checked on `136e28a`
 
@@ -723,7 +723,7 @@ Two earlier forms of that trial did not show it, since their first run did not u
 **Three scenarios broke a promise**: `slump` and `far-droppers` broke the 10 s, and in `long-cut` accepted transfers ended with no certificate.
 The judge verified 85,632 receipts and 160,352 reads, and replicas were given an empty or old disk 526 times. The self-test passed its 65 cases.
 
-Each row is one run of `outside-check/run --scenario NAME --seed N`, on release binaries that were built without link-time optimization. No run was repeated or left out.
+Each row is one run of `testing/outside-check/run --scenario NAME --seed N`, on release binaries that were built without link-time optimization. No run was repeated or left out.
 Two ran at once, on four cores each. **The 32-core machine was busy with builds and tests**, at loads of 20 to 125, so the waits are not those of an idle one.
 *Longest wait* is of a transfer, and *other waits* is the longest of a repeat, a lookup or a read. Both count only while the shards have their quorums.
 
@@ -798,7 +798,7 @@ All three are [known issues](../../docs/known-issues.md).
 - **The count is noisy**, so these runs could miss even a doubling. The machine was busy with other work. The judge also takes the recorder's own stalls off each wait,
   and they ranged from none to nearly all of the slump. That is why the runs of seed 17 passed, and they show nothing. Without that deduction the ten runs' sums are 13,730 and 12,857.
 - **Plain mode may cost something here.** With it switched off, 8,250 transfers were late in ten runs (five without the bound on a view's time too), against 14,420 in the runs beside them.
-  Eight of the ten had fewer, one of them by a single transfer. That is no proof, and the mode stays, since [liars can stop a shard without it](../bug-h1-late-parents.md).
+  Eight of the ten had fewer, one of them by a single transfer. That is no proof, and the mode stays, since [liars can stop a shard without it](../bugs/h1-late-parents.md).
 - **The late calls of P11 are T1 too.** Both commits have them. All 152 that were examined overlapped the slump, and were answered within 2 s of its end at the latest.
 - The extra lookups of T6 and T14, the round trip of W8 and the syncs of history were not tried apart.
 
@@ -828,7 +828,7 @@ A name that begins with *No* is the fixed commit with something switched off, by
 - The judge counts a 429 or a 503 for a decided key, and holds it only to the 10 s. Runs that passed had some: `mayhem` had 62 and 100. A 429 there is T6.
 - `hiders`, `distant-hiders`, `droppers`, `in-turn-busy` and `in-turn-liar` [passed on `a315713` too](#what-outside-check-finds-on-a315713), so they are no evidence for a fix.
 - These scenarios were not run, for lack of time: `calm`, `kills`, `pauses`, `quiet`, `clocks`, `overload`, `starved`, `id-pile`, `receipts`, `distance`, `far`.
-- Each network had three shards on one machine. The promises that [the list](../../docs/promise-list.md) marks as not judged were not checked, and 50,000 a second is one of them.
+- Each network had three shards on one machine. The promises that [the list](../../testing/outside-check/promise-list.md) marks as not judged were not checked, and 50,000 a second is one of them.
 
 ## Checked on `a997010`
 
@@ -920,8 +920,8 @@ Keys that must never pay were sent 66 to 200 s late, so the edge at 60 s was not
    was still there, so it came back and would not vote. One other was then on an old disk and one was wiped, and all three waited for a block that needed one of them.
    2,696 requests never had an outcome, and 83 of them stayed in flight to that shard, with their payers debited. It happened without starvation too, when a replica under load was wiped and killed as soon as it was ready, and two others were then wiped.
    On a copy of the disks, the [runbook's cure](../../docs/runbook.md#a-stalled-shard) started the shard again. Most of that run's final statements and balances could not be had, so its commits and reads were held against its feeds, which agreed with them.
-   Amnesia now [ends before the first vote](../../docs/protocol.md#starting-again). Both that short way and run 208 were [tried again](#checked-again-on-654ca50), and no shard stopped.
-   Miss 2 remains, as the [known issues](../../docs/known-issues.md) T1 and T16, and miss 3 as T6. The cause of miss 4 without faults was [found and fixed](../bug-t5-displaced-pulses.md).
+   Amnesia now [ends before the first vote](../../docs/protocol.md#restarting-a-replica). Both that short way and run 208 were [tried again](#checked-again-on-654ca50), and no shard stopped.
+   Miss 2 remains, as the [known issues](../../docs/known-issues.md) T1 and T16, and miss 3 as T6. The cause of miss 4 without faults was [found and fixed](../bugs/t5-displaced-pulses.md).
 2. **When CPU was short, 931 requests took 10 to 16.5 s**, in five runs. In each of those, replicas at times spent over four fifths of a second waiting for a core.
    The three runs with payrolls on top break [an assumption](../../docs/protocol.md#ten-seconds-under-overload) on purpose. The other two were starved, and had liars or crashes as well. Starvation without those cost at most 6.0 s.
 3. **Of 230,000 repeats of decided keys, 1,515 got a 429.** Of those, 1,477 came from gateways that were [short of CPU](../../docs/gateway.md#threads-and-a-shortage-of-cpu), which refuse whatever the key.
@@ -973,7 +973,7 @@ The judge passed runs 220, 221 and 223. It failed the other four, for misses 2 a
 
 ## What `outside-check` finds on `a315713`
 
-These runs show that its later scenarios can catch real bugs. Each row is one run of `outside-check/run --scenario NAME --seed 1`, but `payroll-outages`, which had seed 2.
+These runs show that its later scenarios can catch real bugs. Each row is one run of `testing/outside-check/run --scenario NAME --seed 1`, but `payroll-outages`, which had seed 2.
 Up to four ran at once on four cores of a busy machine, so *Took* is longer than on an idle one. `python-client` had debug binaries, and the others release ones.
 
 | Scenario | Took | Broken | What happened |
@@ -1007,8 +1007,8 @@ The ids are the bugs that each break looks like from outside. `in-turn` caught n
 4. On `f7c1861`, before the archive, the four promises held at 40 shards and up to 50,000 a second, over 10 million commits. A surge had 21% refused unsent.
    That check did not try colluders, wrong clocks or a gateway's lost disk, and so missed two ways to halt a shard and one to pay twice.
 5. **On `d0cd7a7` the 10 s promise was broken** at full size, for 1,462 of 6.2 million transfers, by waits of up to 17.1 s. Clients that were short of CPU
-   [asked again for what they had not yet read](../a-client-that-falls-behind.md). Fixed in `f743f99`.
+   [asked again for what they had not yet read](../decisions/a-client-that-falls-behind.md). Fixed in `f743f99`.
 6. In another run 2,569 transfers took up to 14.3 s, while a benchmark had nearly all of the CPU. Nothing shows that
-   10 s holds on a machine that is [so starved](../overload.md#what-is-left).
-7. On `58fb586`, pauses of 1.5 s got [465 transfers refused](../a-stumble-is-not-a-surge.md). The client now [defers them](../a-queue-in-the-client.md).
+   10 s holds on a machine that is [so starved](../decisions/overload.md#what-is-left).
+7. On `58fb586`, pauses of 1.5 s got [465 transfers refused](../decisions/a-stumble-is-not-a-surge.md). The client now [defers them](../decisions/a-queue-in-the-client.md).
 8. A log cut to an unaligned length stopped its replica for good, six fresh transfers were called "too old", and a full disk was reported as "Invalid argument". All are fixed.

@@ -31,10 +31,10 @@ There were 22 runs of 60 to 140 s, on two or three shards: 357,693 JSON requests
 
 | What broke | Verdict |
 |---|---|
-| Commands hung beside a paused one | [H80](../bug-h80-a-paused-transfer-hung-its-folder.md), fixed |
-| Payrolls took minutes after changes of seat. In seed 30, returns of old credits took up to 15 s at new gateways | [T56](../bug-t56-old-entries-waited-for-turns.md), fixed. The returns were not traced, but the same load without the upgrade had none after the fix |
-| ISO 20022 took over 10 s, in most runs | Mostly [T46](../bug-t46-iso-payments-wait-for-history.md). The rest led to a distant gateway that a near one starved for over 30 s, which is T55. After its fix that took 3.4 s |
-| Reservations ended early when dates stepped | Taken for [N26](../bug-n26-a-wrong-date-ends-reservations.md) |
+| Commands hung beside a paused one | [H80](../bugs/h80-a-paused-transfer-hung-its-folder.md), fixed |
+| Payrolls took minutes after changes of seat. In seed 30, returns of old credits took up to 15 s at new gateways | [T56](../bugs/t56-old-entries-waited-for-turns.md), fixed. The returns were not traced, but the same load without the upgrade had none after the fix |
+| ISO 20022 took over 10 s, in most runs | Mostly [T46](../bugs/t46-iso-payments-wait-for-history.md). The rest led to a distant gateway that a near one starved for over 30 s, which is T55. After its fix that took 3.4 s |
+| Reservations ended early when dates stepped | Taken for [N26](../bugs/n26-a-wrong-date-ends-reservations.md) |
 
 Three more runs, seeds 32, 34 and 36, had the first two fixes, and the last two also T55's. Their 122,735 requests had no wrong answer.
 

@@ -22,7 +22,7 @@ Times are in ms from the due time, and CPU is in µs for a transfer. *Stolen* is
 | `clearing`, 50,000, at 20 ms | None | 20 million | 49183646 | None | 108 | 264 | | 477 | 415 | 354 | 12.6 |
 | `clearing`, 50,000, at 20 ms | Three mishaps | 20 million | 49183646 | None | 111 | **279** | 250 | 743 | 392 | 363 | 11.7 |
 
-The second row is from before slices were lengthened. [The runs that led here](../a-giant-at-a-distance.md#on-separate-machines) include worse ones.
+The second row is from before slices were lengthened. [The runs that led here](../decisions/a-giant-at-a-distance.md#on-separate-machines) include worse ones.
 
 In the first row, 3.7% of transfers took over 500 ms. The giant's payments to other shards were 2.6 points of that, and transfers with two payers 0.5. The others' payments to each other had a p99 of 485 ms.
 

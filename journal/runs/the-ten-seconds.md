@@ -40,9 +40,9 @@ The first pair is T41. Nothing was withdrawn in its second run, so the gain may 
 The last pair withdrew nothing either. Its refusals may be the load generator's own.
 
 The final design was offered 330,000 for 8 s on the three seeds above. **Its longest waits were 11.0, 11.2 and 10.4 s,** with 1,976, 636 and 842 of about 1.5 million late.
-None went unanswered, and the whole runs committed 75,000 to 86,000 a second. That miss is kept under [T41](../bug-t41-a-lasting-surge.md).
+None went unanswered, and the whole runs committed 75,000 to 86,000 a second. That miss is kept under [T41](../bugs/t41-a-lasting-surge.md).
 
 ## A fall of CPU
 
 Four shards were offered 100,000 a second, and their replicas fell from eight cores to two. In one run each, 0.2.0 took 11.1 s with 852 late, and the first version 11.3 s with 4,978.
-So narrow windows do not end [T1](../bug-t1-the-slump.md). The marked tests of T2, T16, T17 and T33 still failed with them too.
+So narrow windows do not end [T1](../bugs/t1-the-slump.md). The marked tests of T2, T16, T17 and T33 still failed with them too.

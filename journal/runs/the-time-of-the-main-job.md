@@ -163,9 +163,9 @@ Gateways had 16 machines where they had 8, so these runs are not like those abov
 
 ### Why the last were last, and what stands in the way
 
-- **Machines mostly wait,** so less CPU will not shorten this p99. Half of a typical transfer's time passes before its block is built, where the limit is 10 ms.
+- **Machines mostly wait,** so less CPU will not shorten this p99. Half of a typical transfer's time passes before its block is built, where the limit is 10 ms. [A later entry](../decisions/a-frame-midway.md) accounts for that time.
 - **With faults, the quieter pair of runs is a loss:** 526 ms against 302. In both of the newer version's runs the slowest transfers spent about 200 ms in home's consensus, where the first table has 106.
-  With a site out, most shards need every replica that is left. Our guess is that one which has given up a view then withholds the vote that makes its block final. That is not traced.
+  With a site out, most shards need every replica that is left. Our guess is that one which has given up a view then withholds the vote that makes its block final. [A later trace](a-paused-site-view-by-view.md) showed that guess to be wrong.
 - **Correct leaders are still benched:** 210 times in the run with no fault.
 
 ## Method

@@ -7,7 +7,7 @@ Three of its twelve runs refused a few transfers as `overloaded`, and none of `a
 **Status.** A record of runs. The causes of these costs were not looked for. Later fixes, some of them to the pacemaker and the ledger, have only
 shorter series, [at `36faa92`](#again-at-36faa92) and [at `3b048bb`](#again-at-3b048bb-in-turn-with-b081d0c), **which refuses more under `liars`**.
 [With the fixes for T22](#again-with-the-fixes-for-t22-in-turn-with-b081d0c) it refuses about as often as `b081d0c`, but **[under `colluders-and-restarts`](#the-later-code-alone-with-restarts) a few transfers took over 10 s**.
-**[The last series](#all-the-fixes-at-1f6e2cb8-in-turn-with-a315713) has all the fixes but [W22's](../bug-w22-lease-past-a-freeze.md)**: no transfer took over 10 s, but more fail than at `a315713` where replicas restart.
+**[The last series](#all-the-fixes-at-1f6e2cb8-in-turn-with-a315713) has all the fixes but [W22's](../bugs/w22-lease-past-a-freeze.md)**: no transfer took over 10 s, but more fail than at `a315713` where replicas restart.
 Gateways, overload, and runs longer than 20 s are not measured here.
 
 **Key numbers.** Each figure is the median of three runs, with their range. A median above `a315713`'s range is in bold.
@@ -117,7 +117,7 @@ A time or a CPU cost above both of `a315713`'s runs is in bold. Two runs make a 
 ## Again, at `3b048bb`, in turn with `b081d0c`
 
 **Healthy, `3b048bb` carries 50,000 transfers a second with no failure. Under `liars` it failed over 0.01% in four of eight runs, and `b081d0c` in one.** That is
-[known issue T22](../bug-t22-refusals-under-liars.md). Its three worst runs came while the host took about two cores, when `b081d0c` lost as many and failed at most 0.02%.
+[known issue T22](../bugs/t22-refusals-under-liars.md). Its three worst runs came while the host took about two cores, when `b081d0c` lost as many and failed at most 0.02%.
 The commands, the size and the kind of machine were as above, with the usual release build. No run had a violation, and none is left out.
 
 | Faults | Seed | Commit | Committed/s | p50 | p99 | Longest | Failed | Replica µs | Stolen |
@@ -151,7 +151,7 @@ None of those six runs had a failure. Its runs under `liars` are those that show
 ## Again, with the fixes for T22, in turn with `b081d0c`
 
 **Healthy, the later code carries 50,000 transfers a second with no failure. Under `liars` it failed over 0.01% in four of six runs, and `b081d0c` in five.**
-The later code has the fixes that followed `2a27bc5`, up to those of W20 and L17, and all of [T22's](../bug-t22-refusals-under-liars.md).
+The later code has the fixes that followed `2a27bc5`, up to those of W20 and L17, and all of [T22's](../bugs/t22-refusals-under-liars.md).
 The commands, the size and the kind of machine were as above, but both were built without LTO and with 16 codegen units. No run had a violation, and none is left out.
 
 | Faults | Seed | Code | Committed/s | p50 | p99 | Longest | Failed in a million | Replica µs | Stolen |
@@ -197,7 +197,7 @@ The code is that of the series above, with further fixes for T24 and L17, and wa
 
 Each run offered about a million transfers. The cause was not looked for, and no older commit ran beside these, so they do not show which change brought this, if any did.
 [At `d58d38e`](one-machine.md), one run of 30 s under `colluders-and-restarts` had no failure, and a longest wait of 4.1 s.
-[T25](../bug-t25-colluders-and-restarts.md) has the later runs that found the cause, and those after its fix.
+[T25](../bugs/t25-colluders-and-restarts.md) has the later runs that found the cause, and those after its fix.
 
 ## All the fixes, at `1f6e2cb8`, in turn with `a315713`
 
@@ -241,7 +241,7 @@ A share over 0.01% is in bold. A p99 of "never" means that over 1% failed. Every
 
 - **Healthy, the fixes cost 2 and 6% more replica CPU.** The host took more from `a315713` in both turns, so the lower latencies of `1f6e2cb8` do not show a gain.
 - Under `leader-churn` they cost 3% more CPU, and p99 was 1.8 and 1.5 times that of `a315713`.
-- Under `liars` the CPU was within about 1%, but the longest wait was 1.3 and 1.6 times as long, and one p99 was over 1 s. Two runs with no failure do not close [T22](../bug-t22-refusals-under-liars.md).
+- Under `liars` the CPU was within about 1%, but the longest wait was 1.3 and 1.6 times as long, and one p99 was over 1 s. Two runs with no failure do not close [T22](../bugs/t22-refusals-under-liars.md).
 - **The fixes cost most under `colluders-and-restarts`**: the failures, which are part of T22, 11 and 5% more CPU, and longest waits of 7.7 and 8.0 s, against 4.1 and 5.5 s.
 - Under `amnesia` both of `1f6e2cb8`'s runs had a p99 over 1 s, and one of `a315713`'s. One refused 0.056%, against 0.007%. The cause was not looked for.
 - `blackout` kills every replica while the load goes on, so both commits refuse much. On seed 9902, `1f6e2cb8` failed 1.8 times as many and spent 14% more CPU. That was not traced either.

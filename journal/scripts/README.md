@@ -4,6 +4,14 @@ Independent tests, by a language model, wrote these. Each shows one bug on real 
 
 A script exits 1 if its fault shows, 0 if the product is right, and 2 if it could not try. `core/record/run.sh SEED` is a load program with faults and a checker.
 
+Most scripts get their network from one module of [lib/](lib):
+
+| Module | Sets up |
+|---|---|
+| `deployed.py`, through `scene.sh` | A deployed network, with each replica in a process of its own |
+| `dev.py` | A `dev` network, with gateways and HTTP clients |
+| `connectors.py` | A `dev` network, with ISO 20022 messages and a webhook receiver |
+
 | Variable | Meaning |
 |---|---|
 | `TALLYPORT_BIN` | The folder of the binaries |
@@ -30,4 +38,4 @@ It needs only faketime. Its `OLD_BIN` has the binaries of 76339acc, and its `CON
 
 `machines/` is no test of a bug. It made [the runs that say where the time goes](../runs/the-time-of-the-main-job.md), and each of its scripts says what it needs.
 
-`large/comeback.py` is none either. It times [a large replica's return](../a-large-replica-comes-back.md), and needs Go.
+`large/comeback.py` is none either. It times [a large replica's return](../decisions/a-large-replica-comes-back.md), and needs Go.

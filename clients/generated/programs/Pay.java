@@ -40,7 +40,8 @@ public class Pay {
     System.out.println(frozen.getStatus() + " " + frozen.getChange());
     var statement =
         new EntriesApi(client)
-            .getStatement(payer, null, null, null, null, null, null, true, null, null, null, null);
+            .getStatement(
+                payer, null, null, null, null, null, null, true, null, null, null, null, null);
     System.out.println(statement.getData().get(0).getBalance());
     // The HTTP library's idle threads would keep the program alive for a minute.
     System.exit(0);

@@ -286,7 +286,7 @@ def test_what_may_still_pay_is_pending(dev: Dev, client: Client) -> None:
         )
     assert answer.status_code == 202
     assert read_pacs002(answer.content).tx_inf_and_sts[0].tx_sts == "PDNG"
-    # An attempt that lapses after a 202 is withdrawn.
+    # An attempt that lapses after a 202 is cancelled.
     [outcome] = statuses(client, pacs008(overtaken))
     assert client.account(payer).balance == OPENING - {"ACSC": 100, "RJCT AB01": 0}[outcome]
     assert statuses(client, pacs028(overtaken)) == [outcome]

@@ -71,3 +71,17 @@ def test_a_statement_ends_although_entries_come_faster_than_its_pages(
     meddler.meddle = cut
     day = meddler.client.period_statement(payer)
     assert (len(day.entries), day.closing_balance, day.is_final) == (4, OPENING - 4, False)
+
+
+def test_a_search_goes_on_over_pruned_entries(meddler: Meddler) -> None:
+    def leave_a_gap(answer: Response) -> Response:
+        """The first page ends before pruned entries, which only `skip_pruned` gets over."""
+        asked, page = answer.request.url.params, answer.json()
+        if "after" not in asked:
+            address = "?after=0&until=now&skip_pruned=true"
+            return Response(200, json=page | {"next": 0, "has_more": True, "next_page": address})
+        assert asked.get("skip_pruned") == "true"
+        return Response(200, json=page | {"known_since_ms": 7})
+
+    meddler.meddle = leave_a_gap
+    assert meddler.client.find("NEVER-PAID").known_since_ms == 7

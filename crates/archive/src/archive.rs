@@ -7,9 +7,17 @@
 //! | `amendments/000012` | The network's first 12 [amendments](Archive::follow), and their proof |
 //! | `pruned` | A number, in decimal: an operator has deleted the segments below it, here or before this store was filled |
 //! | `verified/INDEX` | A number: that replica has found every segment below it here |
+//! | `jumps` | Proofs of where the shard's date has stepped back or leapt. Only periods from before format 3 go by it |
+//! | `unended/INDEX` | That replica's copy of a segment that stopped growing without ending |
+//! | `set-aside/` | Segments that a replica replaced although their checksums held |
+//! | `backup/` | Snapshots and recent blocks |
 //!
 //! `NETWORK` is the first 16 digits of the network id. The two numbers are only hints. No replica
-//! drops anything, or calls an id undecided, because of either.
+//! drops anything, or calls an id undecided, because of either. A new disk believes `verified` only after it has read the newest
+//! segment that this names. Replicas read `amendments` and `jumps` back every minute.
+//!
+//! An object that the store refuses or fails to send is not spoiled, and is left alone. The exception is a server that finds its own copy
+//! damaged, begins to send it and breaks off. If that keeps happening while the store otherwise answers, a proved copy is written again.
 
 use std::{
     iter,

@@ -1,7 +1,7 @@
 //! A shard's history: its segments, and the object store that keeps them.
 //!
 //! The ledger cuts history into numbered segments, and keeps a certified
-//! [catalog](tallyport_protocol::catalog) of them. `docs/archive.md` describes the whole design.
+//! [catalog](tallyport_protocol::catalog) of them. `docs/archive.md` is the operator's guide.
 //!
 //! | Module | Is about |
 //! |---|---|

@@ -10,6 +10,7 @@ use tallyport_protocol::{Exponent, Inheritance, Network, Opening, OpeningBalance
 
 use crate::spreadsheet::{self, Checked, Fault, Flags, Layout, Reading, Units};
 
+/// A longer file of opening balances or of inherited once-keys is refused.
 const MAX_BYTES: u64 = 4 << 30;
 
 /// The column that marks an export's closing balances. It has their [`origin`].

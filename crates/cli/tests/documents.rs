@@ -17,7 +17,7 @@ static ROOT: LazyLock<PathBuf> =
 const BASELINE: &str = "8a362eb";
 
 /// It cites another project's commits.
-const ABOUT_OTHERS: &str = "journal/hyperscale.md";
+const ABOUT_OTHERS: &str = "journal/decisions/hyperscale.md";
 
 const BUILT: [&str; 4] = ["node_modules", "out", "tallyport-dev", "target"];
 
@@ -115,8 +115,8 @@ fn every_journal_entry_has_what_the_index_needs() {
     let (journal, index) = (ROOT.join("journal"), String::from_utf8(made.stdout).unwrap());
     let is_unlisted = |path: &PathBuf| {
         let name = path.file_name().unwrap().to_str().unwrap();
-        path.parent() == Some(&journal)
-            && !["README.md", "index.md"].contains(&name)
+        path.parent().and_then(Path::parent) == Some(&journal)
+            && name != "README.md"
             && !index.contains(&format!("]({name}) |"))
     };
     let unlisted = Vec::from_iter(documents().into_iter().filter(is_unlisted));

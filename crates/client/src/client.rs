@@ -317,7 +317,7 @@ impl Client {
 
     /// Sends a request, and waits for its certified outcome. Beyond about a second of home's work it first waits its turn, and is
     /// [`Error::Refused`] if that does not come in 4 s. If home then does not start it in time, the
-    /// client sends its [withdrawal](Request::withdrawal). The outcome is then an abort as expired, which uses up the id.
+    /// client sends its [cancellation](Request::cancellation). The outcome is then an abort as expired, which uses up the id.
     ///
     /// The same request may be submitted again at any time, even while it is outstanding, and has
     /// the same outcome. One that this client has sent before is never [`Error::Refused`].

@@ -28,8 +28,12 @@ pub struct Config {
     pub certificates: Certificates,
     /// Whether the client keeps a link to each replica of its cooperatives' shards, so that one
     /// which starts is shown the latest header before it votes. Any client shows that when it connects.
+    /// That protects a commit from replicas which have lost it. It is off because a command would open seven links for one call, so turn it
+    /// on for a client that runs for long. See `journal/bugs/l10-the-client-is-a-witness.md`.
     pub stands_witness: bool,
-    /// Whether [`Client::coalesce_wakeups`](crate::Client::coalesce_wakeups) has any effect. It takes a second file for each link.
+    /// Whether [`Client::coalesce_wakeups`](crate::Client::coalesce_wakeups) has any effect. It saves part of a quiet gateway's CPU.
+    /// It is off because it blocks the caller's thread, so turn it on only where one thread runs the client and little else.
+    /// See `journal/decisions/a-lone-gateway-by-default.md`.
     pub coalesces_wakeups: bool,
     /// With up to this many calls open, the client is *quiet*. Only then does it coalesce its wake-ups, or on one site
     /// keep its frames for the moment before a block. A busy thread would often miss that moment.

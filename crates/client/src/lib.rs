@@ -41,7 +41,7 @@
 //!   So do [`Statements`], by account and by date, and [`Reservations`] its notices.
 //! - A replica's bare word decides nothing. Only the client refuses, at once and by never sending.
 //! - A request that is sent gets new attempts until home has had 5 s of making blocks in which to start it. The
-//!   client then sends its withdrawal, so that it ends in a certified abort.
+//!   client then sends its cancellation, so that it ends in a certified abort.
 //! - No call hangs. Only a feed waits for ever, while its shard proves that there is nothing new.
 //!
 //! The logic is a state machine without I/O. [`Client::connect`] runs it on tokio over TCP, and

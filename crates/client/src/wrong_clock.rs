@@ -12,7 +12,7 @@ use crate::Client;
 /// Half of a request's life. Less than this is no reason to refuse a request that home would take.
 const TOLERANCE_MS: u64 = 30_000;
 
-/// An id that home would take within this time is still sent again, before the client's patience ends in its withdrawal.
+/// An id that home would take within this time is still sent again, before the client's patience ends in its cancellation.
 const EARLINESS_MS: u64 = 4_000;
 
 /// A shard that proves no read in this time is no judge of clocks.
@@ -65,7 +65,7 @@ impl Client {
         has_expired(ahead_ms)
     }
 
-    /// Resolves if the clocks are put back so far that home will not take this id yet. Only its withdrawal then has an outcome in time.
+    /// Resolves if the clocks are put back so far that home will not take this id yet. Only its cancellation then has an outcome in time.
     ///
     /// `taken_ms` is the date at which the request was taken up, if that is known. One that was early then may stay as early.
     /// This machine's clock must say so as well as home's pulse, which a liar can date behind after a stall.
@@ -94,14 +94,14 @@ impl Client {
         self.judge_clock(cooperative, judge).await
     }
 
-    /// The same, and also if the clock is so fast that this id would be withdrawn before home takes it.
+    /// The same, and also if the clock is so fast that this id would be cancelled before home takes it.
     pub async fn check_clock_for(&self, key: RequestKey) -> Result<(), WrongClock> {
         let lead_ms = u64::from(self.network.rules().id_lead_ms) + EARLINESS_MS;
         let judge = |shard_ahead_ms| {
             let now_ms = self.shared.clock.unix_ms();
             let latest_ms = now_ms.saturating_add_signed(shard_ahead_ms).saturating_add(lead_ms);
             let is_early = key.id.time_ms().min(now_ms) > latest_ms;
-            // A clock that may be fast must not have a key withdrawn as late.
+            // A clock that may be fast must not have a key cancelled as late.
             let is_young = now_ms + TOLERANCE_MS < key.id.time_ms() + MAX_LIFETIME_MS;
             let wrong = WrongClock::by(shard_ahead_ms);
             let wrong = wrong.filter(|it| !(is_young && it.is_within_lead(self.network())));

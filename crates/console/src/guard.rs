@@ -34,6 +34,7 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; i
 /// The header in which a page names the network that it was drawn for.
 const NETWORK: &str = "tallyport-network";
 
+/// A call whose body takes longer to arrive is refused.
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
 /// An answer that is not the one asked for, and why.

@@ -19,6 +19,8 @@ pub enum Error {
     Locked(PathBuf),
     #[error("{} belongs to another cooperative or another network", .0.display())]
     Foreign(PathBuf),
+    #[error("{} has the format of another release", .0.display())]
+    OtherFormat(PathBuf),
     #[error(
         "{} is damaged, and has lost requests that were accepted: move it away, and repeat each request that had no outcome",
         .0.display()

@@ -20,6 +20,7 @@ use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use crate::Scope;
 
+/// The most connections, however many files the process may open.
 const MAX_PLACES: u64 = 16_384;
 
 /// Each takes about 30 KB.

@@ -74,8 +74,9 @@ use crate::{
 /// How long a handshake may take.
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// How long a connection may be without a whole request head, or without having shown a token.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(60);
+/// How long a connection may be without a whole request head, or without having shown a token. A load balancer
+/// commonly reuses an idle connection for 60 s, and gives its caller a 502 if the gateway closes that one meanwhile.
+const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 
 /// The longest request head.
 const HEAD_BYTES: usize = 32 << 10;

@@ -14,8 +14,8 @@ use std::{
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use fjall::{
-    CompressionType, KeyspaceCreateOptions, PersistMode, Readable, SingleWriterTxDatabase,
-    SingleWriterTxKeyspace, Snapshot, config::CompressionPolicy,
+    AbstractTree, CompressionType, KeyspaceCreateOptions, PersistMode, Readable,
+    SingleWriterTxDatabase, SingleWriterTxKeyspace, Snapshot, config::CompressionPolicy,
 };
 use parking_lot::Mutex;
 use prometheus_client::metrics::histogram::Histogram;
@@ -54,6 +54,8 @@ pub struct Transaction<'a> {
     changes: fjall::SingleWriterWriteTx<'a>,
     /// In a durable store, the length of the latest value of each key that it changes, by table and key.
     lengths: Option<HashMap<(u64, Vec<u8>), usize>>,
+    /// In any other store, the tables that it changes.
+    tables: Vec<SingleWriterTxKeyspace>,
 }
 
 /// What a table can be read through.
@@ -193,13 +195,12 @@ impl<T: Send + Sync + 'static> Slot<T> {
 fn open_database(path: &Path, keeping: Keeping) -> Result<SingleWriterTxDatabase, Error> {
     let builder = SingleWriterTxDatabase::builder(path).max_cached_files(Some(OPEN_FILES));
     let builder = match keeping {
-        // Compression would hide how long a write is. A lone worker can wait for ever for room in its
-        // own queue, if a thousand groups are written while it compacts.
+        // Compression would hide how long a write is. With a second worker, no payment waits for a compaction.
         Keeping::Durable => builder
             .worker_threads(2)
             .max_journaling_size(PADDED_JOURNAL_BYTES)
             .journal_compression(CompressionType::None),
-        // This store writes few groups, and compacts for seconds. A second worker would spin meanwhile.
+        // This store compacts for seconds, and a second worker would spin meanwhile.
         Keeping::Unsynced => builder.worker_threads(1).max_journaling_size(JOURNAL_BYTES),
     };
     builder.open().map_err(|error| match error {
@@ -234,10 +235,11 @@ fn commit_groups(
         let group = iter::once(first).chain(iter::from_fn(|| queue.try_recv().ok()));
         let group = Vec::from_iter(group.take(QUEUED_WRITES));
         let changes = database.write_tx().durability(Some(mode));
-        let mut transaction = Transaction { changes, lengths: padding.map(|_| HashMap::new()) };
+        let lengths = padding.map(|_| HashMap::new());
+        let mut transaction = Transaction { changes, lengths, tables: Vec::new() };
         let replies = group.into_iter().map(|write| write(&mut transaction));
         let replies: Vec<Reply> = replies.collect::<Result<_, _>>()?;
-        let Transaction { mut changes, lengths } = transaction;
+        let Transaction { mut changes, lengths, tables } = transaction;
         if let Some((padding, lengths)) = padding.zip(lengths) {
             let items = lengths.iter().map(|((_, key), length)| key.len() + length);
             changes.insert(padding, PADDING, journal::padding(items.chain([PADDING.len()])));
@@ -245,6 +247,18 @@ fn commit_groups(
         changes.commit()?;
         commit_seconds.observe(began.elapsed().as_secs_f64());
         replies.into_iter().for_each(|reply| reply());
+        tables.iter().try_for_each(seal_if_full)?;
+    }
+    Ok(())
+}
+
+/// Hands a table's memory to the worker to be written out, if it is full. With four waiting, writes wait too.
+///
+/// `fjall` would ask its worker to do this, again after each group. A lone worker that is busy for a thousand
+/// groups then finds its queue full, and waits for ever for room in it.
+fn seal_if_full(table: &SingleWriterTxKeyspace) -> Result<(), Error> {
+    if table.inner().tree.active_memtable().size() > MEMTABLE_BYTES {
+        table.inner().rotate_memtable()?;
     }
     Ok(())
 }
@@ -253,6 +267,8 @@ impl Transaction<'_> {
     fn note(&mut self, table: &SingleWriterTxKeyspace, key: &[u8], length: usize) {
         if let Some(lengths) = &mut self.lengths {
             lengths.insert((table.inner().id(), key.to_vec()), length);
+        } else if self.tables.iter().all(|it| it.inner().id() != table.inner().id()) {
+            self.tables.push(table.clone());
         }
     }
 }
@@ -294,5 +310,50 @@ impl<V: BorshSerialize + BorshDeserializeBounded> Table<V> {
     pub fn remove(&self, transaction: &mut Transaction, key: impl AsRef<[u8]>) {
         transaction.note(&self.0, key.as_ref(), 0);
         transaction.changes.remove(&self.0, key.as_ref());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::time::Duration;
+
+    use rand::{Rng, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    /// Each large write keeps the worker busy while thousands of small groups find the table's memory full.
+    #[tokio::test]
+    async fn many_small_groups_beside_a_busy_worker_are_still_written_out() {
+        let folder = tempfile::tempdir().unwrap();
+        let store = Store::open(folder.path(), Keeping::Unsynced, Histogram::new([])).unwrap();
+        let table = Arc::new(store.table::<Vec<u8>>("table").unwrap());
+        let mut random = StdRng::seed_from_u64(0);
+        for group in 0..60_000_u32 {
+            let megabytes = match group % 10_000 {
+                0 => 24,
+                100 => 5,
+                _ => 0,
+            };
+            let mut values = vec![vec![0; 1 << 16]; megabytes * 16];
+            values.iter_mut().for_each(|value| random.fill_bytes(value));
+            values.push(vec![0]);
+            let table = table.clone();
+            let write = store.write(move |transaction| {
+                for (index, value) in (0_u32..).zip(&values) {
+                    table.put(transaction, encode(&(index, group)), value);
+                }
+                Ok(())
+            });
+            write.await.unwrap();
+        }
+        let began = Instant::now();
+        while store.database.write_buffer_size() > 2 * MEMTABLE_BYTES {
+            if began.elapsed() > Duration::from_secs(60) {
+                // Closing it would wait for the worker.
+                std::mem::forget(store);
+                panic!("the store's worker has stopped");
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
     }
 }

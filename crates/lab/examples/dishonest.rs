@@ -101,10 +101,10 @@ async fn pile_up_ids(folder: &NetworkFolder, own: CooperativeId, key: SecretKey)
 
     let network = folder.network().clone();
     let tagger = Tagger::new(&network, &key, SHARD);
-    let withdrawal = |id_ms: u64| {
+    let cancellation = |id_ms: u64| {
         let action = Action::Account(AccountId::new(own.0, 0), AccountChange::Freeze);
         let id = RequestId((u128::from(id_ms) << 80).to_be_bytes());
-        Request::new(own, id, 0, action).withdrawal().into()
+        Request::new(own, id, 0, action).cancellation().into()
     };
     await_the_start()?;
 
@@ -119,10 +119,10 @@ async fn pile_up_ids(folder: &NetworkFolder, own: CooperativeId, key: SecretKey)
     // The ids are just over a minute apart, so each begins a span when it is forgotten.
     let mut frames = (0..FRAMES).map(|number| {
         let numbers = number * IDS_IN_A_FRAME..(number + 1) * IDS_IN_A_FRAME;
-        let requests = numbers.map(|n| withdrawal(n * (MAX_LIFETIME_MS + 1))).collect();
+        let requests = numbers.map(|n| cancellation(n * (MAX_LIFETIME_MS + 1))).collect();
         Bytes::from(encode(&ToReplica::SpareFrames(frames_of(requests))))
     });
-    let first = encode(&ToReplica::Withdrawals(frames_of(vec![withdrawal(unix_ms() + lead_ms)])));
+    let first = encode(&ToReplica::Withdrawals(frames_of(vec![cancellation(unix_ms() + lead_ms)])));
     SHARD.replicas().for_each(|it| links.send(Peer::Replica(it), first.clone().into()));
     let ends = Instant::now() + Duration::from_millis(lead_ms + MAX_LIFETIME_MS - 2_000);
     sleep(Duration::from_secs(1)).await;

@@ -98,7 +98,7 @@ pub fn with_outcome(
     let heights = heights.into_iter().map(|(shard, height)| (shard.0, height)).collect();
     let (outcome, reason, leg) = match outcome {
         protocol::Outcome::Committed => (Outcome::Committed, None, None),
-        // The submitter's own leg is blamed only when it has withdrawn a transfer that nobody completed in time.
+        // The submitter's own leg is blamed only when it has cancelled a transfer that nobody completed in time.
         protocol::Outcome::Aborted { reason: protocol::Reason::NotSigned, leg: 0 } => {
             (Outcome::Aborted, Some(Reason::Expired), Some(0))
         }

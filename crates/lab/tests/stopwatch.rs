@@ -125,7 +125,7 @@ fn leaders_of_empty_or_late_blocks_lose_their_turns_and_nobody_else_does() {
 }
 
 #[test]
-fn under_steady_load_work_goes_straight_to_its_proposer_in_one_frame_a_block() {
+fn under_steady_load_work_goes_straight_to_its_proposer_in_two_frames_a_block() {
     let size = Size {
         shards: 5,
         cooperatives: 10,
@@ -146,9 +146,9 @@ fn under_steady_load_work_goes_straight_to_its_proposer_in_one_frame_a_block() {
     let (slices, submits) =
         (count(LinkClass::BetweenShards, "Slice"), count(LinkClass::FromClient, "Frames"));
     assert!(count(LinkClass::InShard, "Slice") < slices / 8, "{timed}");
-    assert!(count(LinkClass::InShard, "Frames") < submits / 8, "{timed}");
+    assert!(count(LinkClass::InShard, "Frames") < submits / 14, "{timed}");
     let blocks = 1_000 / timed.timing.block_interval_ms;
-    assert!(submits < u64::from(size.cooperatives * blocks) * 5 / 4, "{timed}");
+    assert!(submits < u64::from(size.cooperatives * blocks) * 2, "{timed}");
 }
 
 #[test]

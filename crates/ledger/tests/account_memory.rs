@@ -110,8 +110,8 @@ fn an_opened_account_takes_at_most_50_bytes() {
     }
 }
 
-/// A shard after so many withdrawals, 60 to a block, and the time that it took to execute them. They have random once-keys or none.
-fn after_withdrawals(count: u64, have_keys: bool) -> (Ledger, Duration) {
+/// A shard after so many cancellations, 60 to a block, and the time that it took to execute them. They have random once-keys or none.
+fn after_cancellations(count: u64, have_keys: bool) -> (Ledger, Duration) {
     let ((mut ledger, keyring), rng) = (imported(&[]), &mut ChaCha8Rng::seed_from_u64(0));
     let debit = Leg { account: AccountId::new(0, 0), amount: Amount(1) };
     let mut took = Duration::ZERO;
@@ -119,7 +119,7 @@ fn after_withdrawals(count: u64, have_keys: bool) -> (Ledger, Duration) {
         let requests = [(); 60].map(|()| {
             let (id, action) =
                 (RequestId::new(NOW_MS, rng), Action::Transfer(Transfer::redemption(debit)));
-            let request = Request::new(CooperativeId(0), id, 1, action).withdrawal();
+            let request = Request::new(CooperativeId(0), id, 1, action).cancellation();
             let once = Once::new(OnceTable::Payments, OnceName(rng.random()), 0, NOW_MS + 1);
             SignedRequest::from(if have_keys { request.with_once(once) } else { request })
         });
@@ -137,7 +137,7 @@ fn after_withdrawals(count: u64, have_keys: bool) -> (Ledger, Duration) {
 fn a_once_key_takes_at_most_80_bytes_and_a_snapshot_of_many_restores() {
     let count = 600_000;
     let [with, without] = [true, false].map(|have_keys| {
-        let (ledger, took) = after_withdrawals(count, have_keys);
+        let (ledger, took) = after_cancellations(count, have_keys);
         let snapshot = ledger.snapshot();
         Ledger::restore(ledger.network().clone(), ledger.header().clone(), &snapshot).unwrap();
         let memory = -allocation_counter::measure(|| drop(ledger)).bytes_current;

@@ -80,13 +80,13 @@ pub enum Change {
     Keys { cooperative: CooperativeId, key: PublicKey, recovery: PublicKey } = 10,
     /// Replaces a cooperative's limits.
     Limits { cooperative: CooperativeId, limits: Limits } = 11,
-    /// Names a seat's next holder, in place of any other nominee. It follows the shard, and has no vote.
+    /// Names a seat's next holder, in place of any other learner. It follows the shard, and has no vote.
     Nominate { seat: ReplicaId, key: PublicKey, address: String, site: String } = 12,
-    /// Gives a seat to the nominee with this key, which begins a [term](crate::term) of its shard.
+    /// Gives a seat to the learner with this key, which begins a [term](crate::term) of its shard.
     Seat { seat: ReplicaId, key: PublicKey } = 13,
     /// Makes every shard refuse this one's slices, until it is resumed.
     Halt { shard: ShardId } = 14,
-    /// Lets a halted shard go on from a block of its backup. It drops the shard's nominees.
+    /// Lets a halted shard go on from a block of its backup. It drops the shard's learners.
     Resume(Box<Resume>) = 15,
     /// Switches the next format on, which begins a [term](crate::term) of every shard.
     Format { format: u32 } = 16,

@@ -22,7 +22,7 @@ pub struct Bylaws {
     /// One for each cooperative, in order from 0.
     pub memberships: Roster<Membership>,
     /// The replicas that follow a shard, and wait for a seat in it.
-    pub nominees: BTreeMap<ReplicaId, Replica>,
+    pub learners: BTreeMap<ReplicaId, Replica>,
     /// The shards whose slices nobody takes.
     pub halted: BTreeSet<ShardId>,
     /// Every resume, oldest first, with the epoch that it began.
@@ -82,7 +82,7 @@ impl Bylaws {
     pub(crate) fn new(manifest: &Manifest) -> Result<Self, String> {
         let Some(charter) = &manifest.charter else {
             let memberships = manifest.cooperatives.iter().map(|_| Membership::default()).collect();
-            let nominees = BTreeMap::new();
+            let learners = BTreeMap::new();
             return Ok(Self {
                 council: None,
                 agent: None,
@@ -90,7 +90,7 @@ impl Bylaws {
                 memberships,
                 halted: BTreeSet::new(),
                 resumes: Vec::new(),
-                nominees,
+                learners,
                 format: manifest.first_format(),
             });
         };
@@ -102,7 +102,7 @@ impl Bylaws {
             council: Some(charter.council.clone()),
             agent: charter.agent,
             currency: charter.currency.clone(),
-            nominees: BTreeMap::new(),
+            learners: BTreeMap::new(),
             halted: BTreeSet::new(),
             resumes: Vec::new(),
             format: manifest.first_format(),
@@ -134,12 +134,12 @@ impl Bylaws {
             }
             Change::Nominate { seat, key, ref address, ref site } => {
                 holder(manifest, seat)?;
-                self.nominees.insert(seat, entry(seat, key, address, site)?);
+                self.learners.insert(seat, entry(seat, key, address, site)?);
             }
             Change::Seat { seat, key } => {
-                let nominee = self.nominees.remove(&seat).filter(|it| it.key == key);
+                let learner = self.learners.remove(&seat).filter(|it| it.key == key);
                 *holder(manifest, seat)? =
-                    nominee.ok_or_else(|| format!("{key} is not the nominee for {seat}"))?;
+                    learner.ok_or_else(|| format!("{key} is not the nominee for {seat}"))?;
             }
             Change::Halt { shard } => {
                 holder(manifest, shard.replica(0))?;
@@ -151,7 +151,7 @@ impl Bylaws {
             Change::Resume(ref resume) => {
                 for (seat, key) in resume.shard.replicas().zip(resume.keys) {
                     holder(manifest, seat)?.key = key;
-                    self.nominees.remove(&seat);
+                    self.learners.remove(&seat);
                 }
                 self.halted.remove(&resume.shard);
             }
@@ -218,7 +218,7 @@ impl Bylaws {
         let council = self.council.iter().flat_map(|council| &council.keys);
         [
             council.chain(&self.agent).chain([&manifest.auditor]).collect(),
-            manifest.replicas.iter().chain(self.nominees.values()).map(|it| &it.key).collect(),
+            manifest.replicas.iter().chain(self.learners.values()).map(|it| &it.key).collect(),
             manifest.cooperatives.iter().map(|cooperative| &cooperative.key).collect(),
             self.memberships.iter().filter_map(|membership| membership.recovery.as_ref()).collect(),
             self.memberships

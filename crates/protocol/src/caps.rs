@@ -103,6 +103,13 @@ impl NetPosition {
         Some(self.cap(Cap::NetDebitCap)?.0.cast_signed().saturating_sub(self.net_debit()))
     }
 
+    /// [`Self::net_debit`] and [`Self::headroom`] for JSON, in which they stop at 2^53 - 1 either way. Only
+    /// settlements as large as all the money that there can be take them further.
+    pub fn for_json(&self) -> (i64, Option<i64>) {
+        let most = MAX_EXACT.cast_signed();
+        (self.net_debit().clamp(-most, most), self.headroom().map(|it| it.clamp(-most, most)))
+    }
+
     /// The share of its net debit cap that it has used, from 0 up. A cap of 0 is used up until the cooperative is in credit.
     pub fn used(&self) -> Option<f64> {
         let (cap, net_debit) = (self.cap(Cap::NetDebitCap)?, self.net_debit());

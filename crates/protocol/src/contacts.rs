@@ -4,7 +4,7 @@
 //! it needs a seat's old holder until the term's last block, however far the other shards have got.
 //!
 //! Each seat of its own shard may also have a *guest*, whose index is the seat's plus [`REPLICAS`]. That is the
-//! seat's holder in the latest directory if that is another, or else its nominee, or else the replica that
+//! seat's holder in the latest directory if that is another, or else its learner, or else the replica that
 //! last left the seat, which must be able to find that out. A guest has no vote.
 
 use std::sync::Arc;
@@ -47,10 +47,10 @@ impl Contacts {
         Self { network, own: None, reaches_others: true }
     }
 
-    /// A client's, to whom each seat of this shard means its nominee.
-    pub fn of_nominees(network: Arc<Network>, shard: ShardId) -> Self {
-        let nominees = shard.replicas().map(|seat| network.nominee(seat).cloned()).collect();
-        Self { network, own: Some((shard.replica(0), nominees)), reaches_others: false }
+    /// A client's, to whom each seat of this shard means its learner.
+    pub fn of_learners(network: Arc<Network>, shard: ShardId) -> Self {
+        let learners = shard.replicas().map(|seat| network.learner(seat).cloned()).collect();
+        Self { network, own: Some((shard.replica(0), learners)), reaches_others: false }
     }
 
     /// Those of the replica with this seat and key, which knows that its shard has reached `view`.
@@ -59,7 +59,7 @@ impl Contacts {
         let guest = |seat| {
             let earlier = term.epochs().map(|before| before.replica(seat));
             let mut others =
-                [network.replica(seat), network.nominee(seat)].into_iter().chain(earlier).flatten();
+                [network.replica(seat), network.learner(seat)].into_iter().chain(earlier).flatten();
             others.find(|other| term.replica_with_key(&other.key).is_none())
         };
         let seats = || me.shard.replicas();

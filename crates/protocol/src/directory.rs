@@ -142,8 +142,8 @@ impl Directory {
     }
 
     /// The replica that waits for this seat, if any does.
-    pub fn nominee(&self, seat: ReplicaId) -> Option<&Replica> {
-        self.bylaws.nominees.get(&seat)
+    pub fn learner(&self, seat: ReplicaId) -> Option<&Replica> {
+        self.bylaws.learners.get(&seat)
     }
 
     /// The epoch in which a shard's present [term](crate::term) began. Any earlier epoch has a retired key, or another format.

@@ -9,8 +9,8 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
     AccountId, Amount, BookRoots, CooperativeId, CreditProof, Decision, Digest, Entry, EntryLink,
-    Finality, GROUP_LEAVES, Header, Line, Memo, ProofError, RequestKey, Seed, Series, Side,
-    Unprovable, format_1, group::Groups, merkle::Path,
+    EntryProof, Finality, GROUP_LEAVES, Header, Line, Memo, ProofError, RequestKey, Seed, Series,
+    Side, Unprovable, format_1, group::Groups, merkle::Path,
 };
 
 /// What a leg did to an account.
@@ -64,6 +64,37 @@ impl ExtractLine {
         let Self { key, request, memo, movement } = self;
         let Movement { leg, side, member, amount, other, .. } = movement;
         Line { cooperative, number, key, request, leg, side, member, amount, other, memo }
+    }
+
+    /// The whole entry, given its block's header.
+    pub(crate) fn entry(
+        self,
+        cooperative: CooperativeId,
+        number: u64,
+        era: u64,
+        header: &Header,
+    ) -> Entry {
+        let Self { key, request, memo, movement } = self;
+        let Movement { leg, side, member, amount, other, balance, previous } = movement;
+        let (account, previous) = (AccountId { cooperative, member }, previous.number());
+        let (height, time_ms, booked_ms) = (header.height, header.time_ms, header.booked_ms());
+        Entry {
+            number,
+            key,
+            request,
+            memo,
+            leg,
+            side,
+            account,
+            amount,
+            other,
+            balance,
+            previous,
+            height,
+            time_ms,
+            booked_ms,
+            era,
+        }
     }
 }
 
@@ -169,33 +200,24 @@ impl ExtractProof {
         Ok(CreditProof { finality: finality.clone(), line, position, path, rest })
     }
 
+    /// The proof of one of its entries alone. A block of format 1 has none.
+    pub fn entry(&self, number: u64) -> Option<EntryProof> {
+        let (Binding::Group { seed, rest }, extract) = (self.binding, &self.extract) else {
+            return None;
+        };
+        let place = extract.numbers().position(|it| it == number)?;
+        let (position, path) =
+            extract.group(seed)?.prove(place, |_| (self.position, self.path.clone()));
+        let (finality, line) = (self.finality.clone(), extract.lines[place].clone());
+        let (era, place) = (extract.era, place as u32);
+        Some(EntryProof { finality, line, era, seed, place, position, path, rest })
+    }
+
     /// The entries, once the proof has been checked.
     pub fn entries(&self) -> impl Iterator<Item = Entry> {
-        let &Header { height, time_ms, .. } = self.finality.header();
-        let booked_ms = self.finality.header().booked_ms();
         let Extract { series, first, era, ref lines } = self.extract;
-        let cooperative = series.cooperative();
-        lines.iter().cloned().zip(first..).map(move |(line, number)| {
-            let ExtractLine { key, request, memo, movement } = line;
-            let Movement { leg, side, member, amount, other, balance, previous } = movement;
-            let (account, previous) = (AccountId { cooperative, member }, previous.number());
-            Entry {
-                number,
-                key,
-                request,
-                memo,
-                leg,
-                side,
-                account,
-                amount,
-                other,
-                balance,
-                previous,
-                height,
-                time_ms,
-                booked_ms,
-                era,
-            }
-        })
+        let (cooperative, header) = (series.cooperative(), self.finality.header());
+        let numbered = lines.iter().cloned().zip(first..);
+        numbered.map(move |(line, number)| line.entry(cooperative, number, era, header))
     }
 }

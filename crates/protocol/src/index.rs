@@ -2,7 +2,7 @@
 //!
 //! An account's **row** is its place in the order of opening. The index gives each number's row. It is cut
 //! into pages by ranges of numbers, so one page also proves that a number has no account. Only an open
-//! changes the index, so a transfer hashes none of it. `journal/sparse-accounts.md` has the options.
+//! changes the index, so a transfer hashes none of it. `journal/decisions/sparse-accounts.md` has the options.
 
 use std::sync::Arc;
 

@@ -27,6 +27,7 @@ mod directory;
 mod encoding;
 pub mod end_to_end;
 mod entry;
+mod entry_proof;
 mod equivocation;
 mod evidence;
 mod exponent;
@@ -117,6 +118,7 @@ pub use encoding::{
     with_encoding,
 };
 pub use entry::{Backdated, Entry, Holds};
+pub use entry_proof::EntryProof;
 pub use equivocation::{Equivocation, EquivocationError, SignedVote};
 pub use evidence::{Evidence, Excerpt, TaggedHead};
 pub use exponent::{AmountError, Decimal, Exponent};

@@ -201,7 +201,7 @@ pub struct Timing {
     /// Whether all shards propose at the same moments, and not each at a slot of its own.
     #[serde(default, skip_serializing_if = "is_default")]
     pub in_step: bool,
-    /// How long before a proposal a gateway's one frame for it should arrive. With 0, every request
+    /// How long before a proposal a gateway's last frame for it should arrive. With 0, every request
     /// leaves at once.
     #[serde(default, skip_serializing_if = "is_default")]
     pub send_ahead_ms: u32,

@@ -175,12 +175,12 @@ impl Network {
         })
     }
 
-    /// A nominee must have had time to catch up, and a shard loses one seat's memory at a time.
+    /// A learner must have had time to catch up, and a shard loses one seat's memory at a time.
     fn check_seating(&self, changes: &[Change]) -> Result<(), String> {
         let mut shards = BTreeSet::new();
         changes.iter().try_for_each(|change| match change {
             Change::Nominate { key, .. } => self.check_fresh(key),
-            Change::Seat { seat, key } if self.nominee(*seat).is_none_or(|it| it.key != *key) => {
+            Change::Seat { seat, key } if self.learner(*seat).is_none_or(|it| it.key != *key) => {
                 Err(format!("an earlier amendment must nominate the new holder of {seat}"))
             }
             Change::Seat { seat, .. } if !shards.insert(seat.shard) => {
@@ -208,11 +208,11 @@ impl Network {
             .count()
     }
 
-    /// The latest entry of the replica with this key, as a seat's holder or its nominee.
+    /// The latest entry of the replica with this key, as a seat's holder or its learner.
     pub fn last_entry_of(&self, key: &PublicKey) -> Option<&Replica> {
         self.epochs().find_map(|then| {
             let held = then.replica_with_key(key).and_then(|seat| then.replica(seat));
-            held.or_else(|| then.bylaws().nominees.values().find(|it| it.key == *key))
+            held.or_else(|| then.bylaws().learners.values().find(|it| it.key == *key))
         })
     }
 

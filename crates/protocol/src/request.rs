@@ -317,17 +317,17 @@ impl Request {
 
     /// The same body, expired before any block. It uses up the id and can only be aborted, so the
     /// submitter alone signs it. Home decides either it or the original, whichever comes first.
-    pub fn withdrawal(self) -> Self {
+    pub fn cancellation(self) -> Self {
         Self { expires_ms: 0, ..self }
     }
 
-    /// The withdrawal of a joint payment that a co-payer has not signed in time. Home aborts it as
+    /// The cancellation of a joint payment that a co-payer has not signed in time. Home aborts it as
     /// [`NotSigned`](crate::Reason::NotSigned). Before format 3 it is a request like any other.
-    pub fn withdrawal_for_want_of_signatures(self) -> Self {
+    pub fn cancellation_for_want_of_signatures(self) -> Self {
         Self { expires_ms: 1, ..self }
     }
 
-    /// Whether this is [that kind](Self::withdrawal_for_want_of_signatures) of withdrawal.
+    /// Whether this is [that kind](Self::cancellation_for_want_of_signatures) of cancellation.
     pub fn wants_signatures(&self) -> bool {
         let is_joint = |it: &Transfer| {
             it.purpose == Purpose::Payment
@@ -336,13 +336,13 @@ impl Request {
         self.expires_ms == 1 && self.transfer().is_some_and(is_joint)
     }
 
-    /// Whether this is a [withdrawal](Self::withdrawal) of either kind.
-    pub fn is_withdrawal(&self) -> bool {
+    /// Whether this is a [cancellation](Self::cancellation) of either kind.
+    pub fn is_cancellation(&self) -> bool {
         self.expires_ms == 0 || self.wants_signatures()
     }
 
     /// Whether a ledger takes it for one in this epoch.
-    pub fn is_withdrawal_in(&self, network: &Network) -> bool {
+    pub fn is_cancellation_in(&self, network: &Network) -> bool {
         self.expires_ms == 0 || (self.wants_signatures() && network.has_format_3())
     }
 
@@ -352,20 +352,21 @@ impl Request {
     /// The reference of the [placeholder](Self::is_placeholder) of a payroll's key.
     pub const PAYROLL_KEY: &str = "payroll key";
 
-    /// Whether it is a payroll's withdrawal under an id by which people know something else: that
+    /// Whether it is a payroll's cancellation under an id by which people know something else: that
     /// payroll's key, or its transfer that another cooperative submits. Its abort says nothing of those.
     pub fn is_placeholder(&self) -> bool {
         let reference = self.transfer().map(|it| it.reference.as_str());
-        self.is_withdrawal() && matches!(reference, Some(Self::PAYROLL_PERMIT | Self::PAYROLL_KEY))
+        self.is_cancellation()
+            && matches!(reference, Some(Self::PAYROLL_PERMIT | Self::PAYROLL_KEY))
     }
 
     /// Whether home may take it however far its id is dated ahead. That ends a request whose date was
     /// wrong. An id that is bound to an era needs no such end, since the step back was one.
     pub fn may_be_early(&self, network: &Network) -> bool {
-        self.is_withdrawal_in(network) && self.key.id.era().is_none()
+        self.is_cancellation_in(network) && self.key.id.era().is_none()
     }
 
-    /// Whether home must abort it in a block of this date. A withdrawal lacks its co-payers'
+    /// Whether home must abort it in a block of this date. A cancellation lacks its co-payers'
     /// signatures, so it has expired at every date.
     pub fn has_expired(&self, time_ms: u64) -> bool {
         self.expires_ms == 0 || time_ms > self.expires_ms
@@ -431,7 +432,7 @@ impl Request {
 
     /// Whether the settlement agent must sign it. Such a request has no co-payer.
     pub fn needs_agent(&self) -> bool {
-        self.transfer().is_some_and(|it| it.purpose.changes_supply()) && !self.is_withdrawal()
+        self.transfer().is_some_and(|it| it.purpose.changes_supply()) && !self.is_cancellation()
     }
 
     /// How many [signatures](SignedRequest::signatures) go with it.
@@ -442,7 +443,7 @@ impl Request {
     /// The signers in any order, and perhaps repeated.
     fn payers(&self, network: &Network) -> impl Iterator<Item = CooperativeId> {
         let transfer = self.transfer().filter(|it| {
-            !self.is_withdrawal_in(network) && it.purpose.answered_reservation().is_none()
+            !self.is_cancellation_in(network) && it.purpose.answered_reservation().is_none()
         });
         let debits = transfer.map_or(&[][..], |transfer| &transfer.debits);
         let payers = debits.iter().map(|leg| leg.account.cooperative);

@@ -50,9 +50,9 @@ impl Transfer {
 }
 
 impl Request {
-    /// The return that needs evidence, if this is one. A withdrawal needs none.
+    /// The return that needs evidence, if this is one. A cancellation needs none.
     pub fn as_return(&self) -> Option<Return> {
-        self.transfer()?.purpose.as_return().filter(|_| !self.is_withdrawal())
+        self.transfer()?.purpose.as_return().filter(|_| !self.is_cancellation())
     }
 }
 

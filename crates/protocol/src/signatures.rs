@@ -1,7 +1,7 @@
 //! Checking signatures, alone and in batches, with the library that is quickest on this processor.
 //!
 //! A signature has one verdict, that of ZIP-215: alone and in any batch, with either [`Library`]. The ledger
-//! checks co-payers' signatures, so replicas that differed would fork. `journal/checking-signatures.md` has the times.
+//! checks co-payers' signatures, so replicas that differed would fork. `journal/decisions/checking-signatures.md` has the times.
 
 #[cfg(test)]
 mod tests;

@@ -2,7 +2,7 @@
 //!
 //! It gains nothing, so it is off, and is never to be turned on for a real network. Only the tests' own
 //! dependencies ask for the feature `trial-format`. Even a program that is built with it acts as today's
-//! until [`learn`] is called, so one build plays both versions. See `journal/switching-a-format-on.md`.
+//! until [`learn`] is called, so one build plays both versions. See `journal/decisions/switching-a-format-on.md`.
 
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 

@@ -8,11 +8,11 @@ use borsh::{BorshDeserializeBounded, BorshSerialize};
 
 use crate::{
     AccountId, BalanceProof, Block, BookRoots, Certified, CertifiedBooks, CooperativeId,
-    CountProof, DecisionGroup, DecisionProof, DecodeError, Digest, Enactment, Equivocation,
-    ExtractProof, Finality, Fork, Frame, Item, Jump, LapseAnswer, LapseQuestion, ListingProof,
-    Network, OnceProof, OnceRange, Program, ProofError, REPLICAS, Rekey, RekeyNews, RequestKey,
-    Series, Signature, SignedRequest, Step, StreamHead, Work, decode, decode_within, merkle::Tree,
-    with_encoding,
+    CountProof, DecisionGroup, DecisionProof, DecodeError, Digest, Enactment, EntryProof,
+    Equivocation, ExtractProof, Finality, Fork, Frame, Item, Jump, LapseAnswer, LapseQuestion,
+    ListingProof, Network, OnceProof, OnceRange, Program, ProofError, REPLICAS, Rekey, RekeyNews,
+    RequestKey, Series, Signature, SignedRequest, Step, StreamHead, Work, decode, decode_within,
+    merkle::Tree, with_encoding,
 };
 
 /// The most requests or keys in one message.
@@ -26,6 +26,12 @@ pub const MAX_SNAPSHOT_BYTES: u64 = 8 << 30;
 
 /// The most extracts in one answer. Each has a certificate to be checked.
 pub const MAX_EXTRACTS: usize = 128;
+
+/// The most entries in the answer to a [`TrailRequest`]. Each has a certificate too.
+pub const MAX_TRAIL: usize = 32;
+
+/// For how long a replica follows a trail. It then answers with what it has.
+pub const TRAIL_TIME: Duration = Duration::from_millis(250);
 
 /// For how long a replica holds a question about entries that have yet to be made.
 pub const ENTRIES_WAIT: Duration = Duration::from_secs(2);
@@ -83,7 +89,7 @@ pub enum ToReplica {
     /// Spare copies of frames that have just gone to another replica. A request that is decided
     /// already gets no answer, since its decision is on its way.
     SpareFrames(Vec<Frame>),
-    /// Like [`Self::Frames`], for frames that have only withdrawals. They wait behind no other frame.
+    /// Like [`Self::Frames`], for frames that have only cancellations. They wait behind no other frame.
     Withdrawals(Vec<Frame>),
     /// Only release 0.2.0 sent this, and it is declined. It keeps the later variants' numbers.
     AskLapse(Serial, LapseQuestion),
@@ -128,6 +134,8 @@ pub enum ToReplica {
         /// The oldest block that the client will accept.
         min_height: u64,
     },
+    /// Asks for one account's entries, by their links. Only a network of format 3 is asked.
+    Trail(Serial, TrailRequest),
 }
 
 impl ToReplica {
@@ -141,8 +149,8 @@ impl ToReplica {
     /// Whether a message is a read, without decoding it. The questions with which a payer asks after a late
     /// decision are not.
     pub fn is_read(encoded: &[u8]) -> bool {
-        // The tags of `Read`, `Entries`, `AttestAbsence`, `List`, `OnceKeys` and `Position`.
-        matches!(encoded.first(), Some(2 | 5 | 12 | 21 | 24 | 27))
+        // The tags of `Read`, `Entries`, `AttestAbsence`, `List`, `OnceKeys`, `Position` and `Trail`.
+        matches!(encoded.first(), Some(2 | 5 | 12 | 21 | 24 | 27 | 28))
     }
 
     /// Decodes a client's frame. It has at most [`MAX_ITEMS`] items, so it needs little spare room.
@@ -227,6 +235,8 @@ pub enum ToClient {
     Moving(Serial, MoveReport),
     /// The answer to a [question for a position](ToReplica::Position).
     Position(Serial, Box<CountProof>),
+    /// The answer to a [question for a trail](ToReplica::Trail): its first entries, or none if the first cannot be proved alone.
+    Trail(Serial, Vec<EntryProof>),
 }
 
 impl ToClient {
@@ -276,6 +286,19 @@ pub struct EntriesRequest {
     pub sequels: u8,
 }
 
+/// A **trail**: an entry, the one that its [link](crate::Entry::previous) points to, and so on.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
+pub struct TrailRequest {
+    /// One of this client's cooperatives; any, for the auditor.
+    pub cooperative: CooperativeId,
+    /// The number of the entry to begin with.
+    pub newest: u64,
+    /// The number of the last entry that is not wanted.
+    pub after: u64,
+    /// The most entries that are wanted. More than [`MAX_TRAIL`] are never sent.
+    pub most: u8,
+}
+
 /// Some of a cooperative's entries.
 #[derive(Clone, Debug, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Excerpt {
@@ -321,7 +344,7 @@ pub struct Status {
     pub work: Work,
     /// The cooperatives that it has lately held back, of those that the asker may read.
     pub held_back: Vec<(CooperativeId, Hindrance)>,
-    /// A bit for each seat whose nominee has just told it that it is ready to vote, and above those [`Self::NO_ROOM`].
+    /// A bit for each seat whose learner has just told it that it is ready to vote, and above those [`Self::NO_ROOM`].
     pub ready_nominees: u8,
     /// The proof, if it has found that its shard has forked.
     pub fork: Option<Box<Fork>>,

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Joint transfers get their last signature when their keys are 54 s old, and their shard has no room.
 # None may be called `unsigned`. CONTROL=1: the keys are new.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 from crowd import *
 small_network(1, queue_weight=256, proposal_weight=32)

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A command whose clock is 7 s fast is given a key that is 20 s ahead. It must pay when the key is due, as 0.2.0 did.
 # CONTROL=1: its clock is right.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 from crowd import *
 small_network(1)

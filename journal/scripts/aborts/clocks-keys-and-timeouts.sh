@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Commands with clocks from 25 s slow to 12 s fast send keys from 20 s old to 30 s ahead. Each must pay.
 # Then `status` must never exit 1 for a sound network, or 0 for a stalled one, whatever its timeout.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 from crowd import *
 small_network(2)

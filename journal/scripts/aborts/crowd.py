@@ -2,8 +2,8 @@
 
 import collections, json, os, re, shlex, shutil, subprocess, threading, time, uuid
 
-import lib
-from lib import ADDRESS, PROCESSES, Gateway, all_vote, cannot, deploy, folder, until
+import lib.deployed as lib
+from lib.deployed import ADDRESS, PROCESSES, Gateway, all_vote, cannot, deploy, folder, until
 
 NEW = lib.T
 OLD = os.environ.get("OLD_BIN", "") + "/tallyport"

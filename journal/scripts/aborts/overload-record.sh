@@ -2,7 +2,7 @@
 # Every kind of caller under real overload, with kills and pauses. Each key's answers are held against each other
 # and against the statements. OLD=n: so many replicas of each shard run 0.2.0. CONTROL=1: no overload.
 # SILENT=1: a silent shard takes the place of the load. LIBRARIES: the src folders of Python clients to use too.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 from crowd import *
 import random

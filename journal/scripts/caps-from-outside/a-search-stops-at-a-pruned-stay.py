@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""H94. Cooperative 1 is paid on shard 1, moves to shard 0, and is paid there. Only shard 0 is pruned. Today's payment is then searched for. See ../clients/lib.py."""
+"""H94. Cooperative 1 is paid on shard 1, moves to shard 0, and is paid there. Only shard 0 is pruned. Today's payment is then searched for. See ../lib/dev.py."""
 
 import sys
 from pathlib import Path

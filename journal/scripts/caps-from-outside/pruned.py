@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Searches for one end-to-end id that is used before and after moves and a prune, at a gateway that stays and at new ones. See ../clients/lib.py.
+"""Searches for one end-to-end id that is used before and after moves and a prune, at a gateway that stays and at new ones. See ../lib/dev.py.
 
 A search must have every entry since its `known_since_ms`, with its names, and all of them if it has no such field.
 """

@@ -1,6 +1,6 @@
 """A gateway of several shows a payee its credit, and then the payer, on another shard, a balance without the debit.
 
-The transfers go through another gateway. CONTROL=1 puts both on one shard. See lib.py.
+The transfers go through another gateway. CONTROL=1 puts both on one shard. See ../lib/dev.py.
 """
 
 import random, threading

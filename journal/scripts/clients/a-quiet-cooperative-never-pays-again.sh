@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # No fault. The retention has once been one day, and this release prunes. A cooperative whose entries are all over 37 days old then pays no ISO 20022, even six days later.
-# CONTROL=1 prunes nothing. Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See lib.py and aging.py.
-PYTHONPATH=$(cd "$(dirname "$(realpath "$0")")" && pwd)${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
+# CONTROL=1 prunes nothing. Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See ../lib/dev.py and aging.py.
+here=$(dirname "$(realpath "$0")")
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
 from aging import *
 import aging
 

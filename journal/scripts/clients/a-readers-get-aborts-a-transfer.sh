@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
 # While its shard is overloaded, a GET with the read token turns a transfer that would lapse, be repeated and commit into Aborted(expired).
 # The settings `proposal_weight` and `block_interval_ms` make the shard small. CONTROL=1 keeps the overload, and leaves out the GET.
-# Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See lib.py.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd)${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
-from lib import *
+# Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See ../lib/dev.py.
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
+from lib.dev import *
 import threading
 from concurrent.futures import ThreadPoolExecutor
 OVERLOAD_S, PAYROLL = 14, [{"account": f"3:{n}", "amount": 1} for n in range(900)]

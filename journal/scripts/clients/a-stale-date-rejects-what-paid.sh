@@ -2,8 +2,9 @@
 # Payments and their restamped copies are ACSC. Both are sent again just after their five days, to a gateway that was cut off meanwhile.
 # A first copy must stay ACSC, a later one must not be told that it never paid, and the ids must be free for new payments.
 # CONTROL=1 lets the gateway learn the shard's date first.
-# Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See lib.py.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd)${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
+# Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See ../lib/dev.py.
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
 from aging import *
 from concurrent.futures import ThreadPoolExecutor
 

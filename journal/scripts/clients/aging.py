@@ -1,9 +1,11 @@
 """A network with a short retention, whose programs share a clock that is moved on. It needs faketime."""
 
 import datetime
+import sys
 from pathlib import Path
 
-from lib import *
+sys.path.append(str(Path(__file__).absolute().parents[1]))
+from lib.dev import *
 
 offset_s, retention_days = 0, 1
 

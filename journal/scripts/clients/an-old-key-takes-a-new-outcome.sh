@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # No fault. A bank uses its TxIds again after a week, as it may. A resend of last week's very message, or a pacs.028 about it, mixes the two up:
 # a rejected payment is called ACSC, and a new one is called ACSC without paying, or is rejected. CONTROL=1 gives the second week ids of its own.
-# Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See lib.py.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd)${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
+# Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See ../lib/dev.py.
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
 from aging import *
 
 def main():

@@ -1,4 +1,4 @@
-"""Chromium uses a console over HTTPS while that is killed, paused and given a new certificate. It needs playwright. See lib.py."""
+"""Chromium uses a console over HTTPS while that is killed, paused and given a new certificate. It needs playwright. See ../lib/dev.py."""
 
 import random
 from playwright.sync_api import sync_playwright

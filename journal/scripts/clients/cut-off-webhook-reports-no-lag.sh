@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
 # A site is cut off, with a gateway and one replica in it. Credits commit elsewhere. The webhook reports no lag and no error, so WebhookLagging never fires.
 # CONTROL=1 cuts the gateway off alone, and its lag then passes 60 s. It needs root and nft, in a network namespace of its own.
-# Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See lib.py.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd)${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
-from lib import *
+# Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See ../lib/dev.py.
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
+from lib.dev import *
 import http.server, threading
 taken = []
 

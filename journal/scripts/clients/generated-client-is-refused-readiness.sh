@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # A gateway of several wants a token for /readyz and /metrics, but its OpenAPI document says that they take none. So a generated client gets 401.
-# CONTROL=1 serves one cooperative. It needs java and GENERATOR. Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See lib.py.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd)${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
-from lib import *
+# CONTROL=1 serves one cooperative. It needs java and GENERATOR. Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See ../lib/dev.py.
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
+from lib.dev import *
 
 def main():
     network(shards=1)

@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
 # A Python client generated from /openapi.json throws at any member number of over 10 digits, even in the answer to a call that has paid.
 # CONTROL=1 uses a number of 10 digits. It needs java, and GENERATOR=openapi-generator-cli.jar.
-# Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See lib.py.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd)${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
-from lib import *
+# Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See ../lib/dev.py.
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
+from lib.dev import *
 BIG = "1:9876543210" if CONTROL else "1:98765432101"
 
 def main():

@@ -1,6 +1,6 @@
 """The generated Java and TypeScript clients call every route but the feed, at a gateway of several over HTTPS.
 
-It needs java, mvn, node, GENERATOR and TSC, the TypeScript compiler. See lib.py.
+It needs java, mvn, node, GENERATOR and TSC, the TypeScript compiler. See ../lib/dev.py.
 """
 
 from several import *
@@ -15,8 +15,8 @@ def main():
     gateway = httpx.Client(base_url=URL, verify=trust, trust_env=False, headers={"Authorization": f"Bearer {token(1)}"})
     given, said = f"{URL} {token(1)} {token(2)}", ""
     for language, command in {
-        "java": f"mvn -o -B -q compile dependency:build-classpath -Dmdep.outputFile=libraries && java -cp target/classes:$(cat libraries) {HERE}/every-route/Every.java",
-        "typescript-fetch": f"$TSC --strict --skipLibCheck --target es2022 --module commonjs index.ts && cp {HERE}/every-route/every.js . && NODE_EXTRA_CA_CERTS=../cert.pem node every.js",
+        "java": f"mvn -o -B -q compile dependency:build-classpath -Dmdep.outputFile=libraries && java -cp target/classes:$(cat libraries) {CLIENTS}/every-route/Every.java",
+        "typescript-fetch": f"$TSC --strict --skipLibCheck --target es2022 --module commonjs index.ts && cp {CLIENTS}/every-route/every.js . && NODE_EXTRA_CA_CERTS=../cert.pem node every.js",
     }.items():
         generate(gateway, language)
         open("pay.xml", "w").write(pacs008(language, "1:5", "2:5", 100))

@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
 # A `return`, `reservation accept` or `reject` that is interrupted while its shard is stalled leaves an earlier payment in its --receipt file.
 # CONTROL=1 does the same to a `transfer`.
-# Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See lib.py.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd)${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
-from lib import *
+# Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See ../lib/dev.py.
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
+from lib.dev import *
 
 def main():
     end(network())

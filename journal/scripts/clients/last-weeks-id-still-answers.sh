@@ -2,10 +2,11 @@
 # No fault. A bank uses its TxIds again after a week, as it may. CONTROL=1 gives the second week ids of its own.
 # CASE=upgrade: a gateway of 0.2.0 (OLD_BIN) paid last week's, and was upgraded since. This week's like payment is ACSC, and is not paid.
 # CASE=undecided: last week's came too late, or was a restamped copy. It gets this week's status, or gives this week's payment its own.
-# Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See lib.py.
-PYTHONPATH=$(cd "$(dirname "$(realpath "$0")")" && pwd)${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
+# Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See ../lib/dev.py.
+here=$(dirname "$(realpath "$0")")
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
 from aging import *
-import lib
+import lib.dev as lib
 
 def send(gateway, text):
     def final():

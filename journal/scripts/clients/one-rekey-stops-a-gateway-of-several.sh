@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
 # One of three cooperatives replaces its own key, on its own machine. After the next crash the gateway of all three never starts again.
 # CONTROL=1 leaves out the rekey.
-# Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See lib.py.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd)${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
-from lib import *
+# Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See ../lib/dev.py.
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
+from lib.dev import *
 
 def main():
     network()

@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
 # No fault. 200 callers at once look up their own committed transfers by alias, at a gateway 40 ms from the replicas. Most are told 404 foreign_request.
 # CONTROL=1 asks for them one at a time.
-# Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See lib.py.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd)${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
-from lib import *
+# Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See ../lib/dev.py.
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
+from lib.dev import *
 
 def main():
     network()

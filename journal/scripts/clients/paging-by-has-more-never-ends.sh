@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # A caller who pages an open period by has_more never ends at a cooperative with 2,500 entries a second. PAGE is the limit.
-# CONTROL=1 stops the payments first. Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See lib.py.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd)${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
-from lib import *
+# CONTROL=1 stops the payments first. Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See ../lib/dev.py.
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
+from lib.dev import *
 import threading
 
 def main():

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # After a prune, a quiet cooperative's statement of the last hour is called beyond the retention, a payroll with a new key cannot be paid, and its first payments of ISO 20022 stay PDNG.
-# CONTROL=1 prunes nothing. Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See lib.py and aging.py.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd)${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
+# CONTROL=1 prunes nothing. Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See ../lib/dev.py and aging.py.
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
 from aging import *
 import aging
 

@@ -1,7 +1,7 @@
 """Transfers, batches, ISO 20022, the Python client and payrolls, while a gateway of several and the replicas fail.
 
 Each payment has its own end-to-end id. At the end, statements, feeds and webhooks must have each confirmed one once, and no refused one.
-SEED and SECONDS choose the run. See lib.py.
+SEED and SECONDS choose the run. See ../lib/dev.py.
 """
 
 import itertools, random, threading

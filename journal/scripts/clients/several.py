@@ -1,7 +1,11 @@
 """A gateway of several cooperatives over HTTPS, for the scripts here."""
 
 import ssl
-from lib import *
+import sys
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).absolute().parents[1]))
+from lib.dev import *
 
 TLS = ["--tls-cert", "cert.pem", "--tls-key", "key.pem"]
 

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # `tallyport iso20022 send` exits 0 with ACSC. The next `tallyport balance` in the same folder lacks the payment.
 # One replica of seven is cut off from its peers. CONTROL=1 pays with `tallyport transfer` instead.
-cd "$(dirname "$0")/core" && . ./lib.sh
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 deploy(2, "--currency EUR")
 start(*ADDRESS), all_vote()

@@ -1,9 +1,10 @@
 #!/usr/bin/env bash
 # No fault. A gateway of several confirms a payment from cooperative 1 to 3. The next read on the same connection, with the token of 3, lacks it.
 # Both are on one shard. CONTROL=1 carries the Tallyport-Seen of one cooperative over to the other by hand.
-# Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See lib.py.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd)${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
-from lib import *
+# Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See ../lib/dev.py.
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
+from lib.dev import *
 
 def main():
     network()

@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # With no fault, Python's statement of today never ends at a cooperative with 1,500 entries a second: each last page waits for a pulse, and is then no longer the last.
-# CONTROL=1 stops the payments first. Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See lib.py.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd)${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
-from lib import *
+# CONTROL=1 stops the payments first. Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See ../lib/dev.py.
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
+from lib.dev import *
 import datetime, threading
 
 def main():

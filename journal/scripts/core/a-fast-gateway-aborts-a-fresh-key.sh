@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A gateway whose clock is two minutes fast starts during a stall of 2 s, and is sent a fresh key with wait=0. CONTROL=1: wait=10.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 network(1)
 three = shard(0, range(3)); pause(*three)

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Three replicas with clocks two minutes fast, and one with a right clock, start 10 s before the other three. Nobody lies.
 # CONTROL=1: the one starts with the other three.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 network(1)
 must("transfer --dir c0 --from 0:1=1.00 --to 1:1=1.00")

@@ -4,7 +4,7 @@
 # from copies of their earlier folders, and reach those two first. Afterwards every link is healed and the liars
 # behave. The two correct replicas must follow the shard again.
 # CONTROL=1: the retired key is destroyed, and takes no part.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 network(shards=1)
 nominate("0-6")

@@ -3,9 +3,9 @@
 #   OLD=3        so many replicas of each shard run $OLD_BIN          SEED, SECONDS_OF_LOAD=60
 #   UNEVEN=1     each disk takes 0 to SYNC ms, which changes          OUTAGES=1  now and then three to seven go at once
 # Exits 1 if a transfer has no commit 10 s after its shards had five replicas. CONTROL=1: no replica fails.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
-import lib, random
+import lib.deployed as lib, random
 get = lambda name, default=0: int(os.environ.get(name, default))
 rng, sync, new = random.Random(get("SEED", 1)), get("SYNC", 100), T
 # No real sync follows, since a busy disk would add its own time. No machine loses power here.

@@ -2,7 +2,7 @@
 # A gateway fails once to save an amendment that changes a seat, and never tries again. It later confirms a payment and restarts.
 # It cannot check its own data/height by the old manifest, and drops it. Three old disks, all from after the change, undo the payment.
 # CONTROL=1: network.toml is not read-only while the seat changes.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 network(shards=1)
 OLD, BEHIND = shard(0, [0, 1, 2]), shard(0, [3, 4])

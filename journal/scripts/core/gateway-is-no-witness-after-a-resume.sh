@@ -2,7 +2,7 @@
 # A shard is resumed from a backup that is behind what its gateway has seen. The gateway keeps running, as the runbook says,
 # and confirms a new payment, but no longer writes data/height. So after a restart it is no witness, and three old disks undo the payment.
 # CONTROL=1: the gateway is restarted once just after the resume.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 deploy(shards=2)
 for i in range(1, 8): os.makedirs(f"store/{i}"); must(f"deploy archive --dir m{i} {W}/store/{i}")

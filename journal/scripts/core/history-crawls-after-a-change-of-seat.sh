@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A cooperative has entries from three minutes. A seat is changed, and two replicas hang. A payroll of two lines must still
 # end within 10 s. CONTROL=1: no seat is changed.
-. "$(dirname "$0")/../witnesses/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 network(shards=1)
 g, end = gateway(2), time.time() + 170

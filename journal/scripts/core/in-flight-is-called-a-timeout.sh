@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A transfer commits at home just as its payee's shard stalls. The command's syncs then take 100 ms. CONTROL=1: none is made. Needs strace.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 network()
 must("transfer --dir c0 --from 0:1=1.00 --to 1:1=1.00"); must("transfer --dir c1 --from 1:3=1.00 --to 0:1=1.00")

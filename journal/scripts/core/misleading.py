@@ -1,6 +1,6 @@
 """Two liars and a retired key, which run from copies of their earlier folders, and two replicas that missed the change."""
 
-from lib import *
+from lib.deployed import *
 
 LIARS, LAGGING, REST = shard(0, [0, 1]), shard(0, [3, 4]), shard(0, [2, 5])
 SIDE = LIARS + LAGGING + ["0-6"]

@@ -2,7 +2,7 @@
 # As abandoned-block-after-a-seat-change.sh, but the next term has no final block yet, and the liars then stay silent.
 # Five correct replicas are connected, so a transfer must be decided.
 # CONTROL=1: the retired key is destroyed, and takes no part.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 from misleading import *
 prepare()

@@ -2,7 +2,7 @@
 # Two liars and a retired key make a payment final with two replicas that missed the change of seat. A folder of the payer's
 # that knows of the change looks the payment up, while the other three replicas are slow. It must not be told that it has committed.
 # CONTROL=1: the two misled replicas are down when it asks.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 import misleading
 from misleading import *

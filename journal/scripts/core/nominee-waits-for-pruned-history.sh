@@ -2,7 +2,7 @@
 # Someone looks up the network's first payment, and every operator then prunes. A replica still has that one segment in memory, and gives it
 # to a later nominee. A store with its oldest segment never notes a prune, so the nominee waits for good for the segments in between.
 # CONTROL=1: nobody looks the payment up.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 def aged_network(at_first=lambda: None):
     """One shard with a retention of 100 days. After `at_first`, all programs' clocks step through 115 days, up to the true time."""

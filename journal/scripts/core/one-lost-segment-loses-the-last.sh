@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # L48's scene, on a shard that lost one old segment long before. Its replicas then copy no open segment, so the resume loses that too.
 # CONTROL=1: no old segment is lost.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 deploy(shards=2)
 subprocess.run(r"sed -i -E 's/^(history_bytes|snapshot_interval_bytes) = .*/\1 = 262144/' m?/replicas/*/replica.toml", shell=True, check=True)

@@ -1,8 +1,8 @@
 #!/usr/bin/env bash
 # No find: five changes of seat in a row under transfers across shards, with OLD replicas of 0.2.0 in each shard.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
-import lib
+import lib.deployed as lib
 new, old, count = lib.T, os.environ["OLD_BIN"] + "/tallyport", int(os.environ.get("OLD", 0))
 lib.T = old
 deploy()

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # L48's scene: the open segment is only in the stores' unended/ copies. Rebuild says that no store has it.
 # CONTROL=1: the stores are never down, so the backup has it.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 deploy(shards=2)
 for i in range(1, 8): os.makedirs(f"store/{i}"); must(f"deploy archive --dir m{i} {W}/store/{i}")

@@ -2,7 +2,7 @@
 # Two replicas are misled for more blocks than the true chain has, and back those up. The shard then loses its disks,
 # and is rebuilt from the stores of its five correct replicas. That must keep the payment of the later term.
 # CONTROL=1: the retired key is destroyed, and takes no part.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 from misleading import *
 prepare()

@@ -2,7 +2,7 @@
 # The stores are down while a shard is busy, so their next backup begins with a new snapshot. Just as they are back, the shard loses three disks.
 # The other four and their stores last 9 s more, where the runbook asks for 7. The resume keeps every payment, but the last ones' entries and receipts are gone.
 # CONTROL=1: the stores are never down.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 deploy(shards=2)
 for i in range(1, 8): os.makedirs(f"store/{i}"); must(f"deploy archive --dir m{i} {W}/store/{i}")

@@ -3,9 +3,9 @@
 # Shard 1 stalls with two replicas behind, and the council submits three changes of its seats.
 # Shard 0 must keep deciding meanwhile, and shard 1 must go on once it has five replicas.
 # CONTROL=1: the command is 0.2.0's.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
-import lib
+import lib.deployed as lib
 new, old, count = lib.T, os.environ["OLD_BIN"] + "/tallyport", int(os.environ.get("OLD", 5))
 command = old if CONTROL else new
 def begin(*replicas):

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Beyond two faults (L10). Three old disks undo a commit that 0-5 still has.
 # The dead 0-6 is replaced, and 0-5 returns. Its metrics must show the fork. CONTROL=1: no seat changes.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 network(shards=1)
 kill("0-0", "0-1")

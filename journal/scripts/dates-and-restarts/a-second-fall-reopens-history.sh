@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A new shard's clocks are a year behind, and are put right before it is used. Later they fall back for a moment.
 # The reader's clock is always right. CONTROL=1: the first date is right, and the fall is the same.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 YEAR, FALL = 365 * 86400, int(os.environ.get("FALL", 3 * 86400))
 deploy(1); start(*ADDRESS, env=set_clocks(0 if CONTROL else -YEAR)); all_vote(); sleep(2)

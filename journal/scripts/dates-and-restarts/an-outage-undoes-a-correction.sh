@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A new shard's clocks are three days ahead, and are put right. It pays, and is then off for 2.5 days. CONTROL=1: for 1.9 days.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 deploy(1); start(*ADDRESS, env=set_clocks(3 * 86400)); all_vote(); sleep(2)
 put_right(); pay(); sleep(2); cut = moment(); sleep(1)

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Probe: a network of 0.2.0 is upgraded by rolling restart, steps back, and is lost. REBUILD=old has 0.2.0 make the file.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 use(OLD); deploy(2); old_file = os.environ.get("REBUILD") == "old"
 for i in range(1, 8): os.makedirs(f"store/{i}"); must(f"deploy archive --dir m{i} {W}/store/{i}")

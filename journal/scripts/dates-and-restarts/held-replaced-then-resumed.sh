@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A replica is down while it is replaced, and until its shard has been lost and resumed. CONTROL=1: no resume.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 deploy(2)
 for i in range(1, 8): os.makedirs(f"store/{i}"); must(f"deploy archive --dir m{i} {W}/store/{i}")

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Probe: deploy restart beside six replicas of 0.2.0, of a benched replica, and of one that is cut off or cannot start.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 use(OLD); deploy(1); m = machine("0-3"); start(*[it for it in ADDRESS if it != "0-3"]); use(NEW)
 spawn("sup", f"supervise --dir {m}"); all_vote(); pay()

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Probe: 0-1 is down while it is replaced, and then SECOND (0-2, or 0-1 again). What does it learn on its return, and does it stop?
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 def replace(seat, n):
     d = f"new{n}"; os.makedirs(d); shutil.copy("aud/network.toml", d)

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A new shard's clocks are a year ahead, and are put right before it is used. CONTROL=1: they are right from the start.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 deploy(1); start(*ADDRESS, env=set_clocks(0 if CONTROL else 365 * 86400)); all_vote(); sleep(2)
 put_right(); pay(); sleep(2)

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # On 0.2.0 (TALLYPORT_OLD) the clocks are a year ahead for a while. Two replicas are upgraded, and then the clocks are put right. CONTROL=1: no leap.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 use(OLD); deploy(1); small_logs(); start(*ADDRESS, env=set_clocks(0)); all_vote(); pay()
 saved = dict(os.environ); ahead = 0 if CONTROL else 365 * 86400; os.environ.update(set_clocks(ahead)); sleep(5)

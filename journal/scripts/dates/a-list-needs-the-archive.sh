@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # With right clocks, a quiet cooperative's last entry is only in the stores, which are down. CONTROL=1: they are up.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 deploy(1); small_logs()
 for i in range(1, 8): os.makedirs(f"store/{i}"); must(f"deploy archive --dir m{i} {W}/store/{i}")

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A shard's clocks are an hour ahead for a moment. It later loses every disk, and five of its stores with them, and is resumed.
 # CONTROL=1: all seven stores last.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 deploy(2)
 for i in range(1, 8): os.makedirs(f"store/{i}"); must(f"deploy archive --dir m{i} {W}/store/{i}")

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Probe: beside 0.2.0, with two down, and across changes of seat.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 def show(what):
     t = time.time(); f = figure(cut); t1 = time.time(); g = gw.call(f"/v1/accounts/1:1/balance?before_ms={ms}")

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A network of euros is given payrolls in another currency. CONTROL=1: they are in euros.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 deploy(1, "--currency EUR"); start(*ADDRESS); all_vote(); code = "EUR" if CONTROL else "USD"
 for i, (title, cells) in enumerate([(f"PAYROLL IN {code}", [""]), (f"CURRENCY: {code}", [""]), (f"Payroll [{code}]", [""]), ("Lohn", ["EUR", code, "" if CONTROL else "n/a"])]):

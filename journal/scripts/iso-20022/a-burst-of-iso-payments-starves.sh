@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # No fault. A bank 50 ms from its shard sends MESSAGES (150) of 100 payments at once, well within the gateway's limits, and sends again what is PDNG.
 # CONTROL=1 sends the same messages ten at a time.
-# Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See lib.py.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd)${PYTHONPATH:+:$PYTHONPATH} OLD_BIN=${OLD_BIN:-} exec python3 -B - <<'PY'
+# Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See ../lib/dev.py.
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} OLD_BIN=${OLD_BIN:-} exec python3 -B - <<'PY'
 from iso import *
 
 def main():

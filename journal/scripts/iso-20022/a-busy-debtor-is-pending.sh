@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # On a new network, the first ISO payment of an account with many JSON debits is PDNG. CONTROL=1 pays from a quiet account.
-cd "$(dirname "$0")" && PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=$PWD:$PYTHONPATH exec python3 - <<'PY'
+cd "$(dirname "$0")" && PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=$PWD:$PWD/..:$PYTHONPATH exec python3 - <<'PY'
 from iso import *
 def main():
     network("--currency", "EUR", shards=1); g = Gateway(1); stop = time.time() + setting("LOAD_S", 60)

@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # No fault. A cooperative has two gateways, one beside its shard and one ROUND_TRIP_MS (80) away. The near one gets some 40 payments of ISO 20022 a second.
 # The far one's then never pay. CONTROL=1 sends the near one's as JSON.
-# Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See lib.py.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd)${PYTHONPATH:+:$PYTHONPATH} OLD_BIN=${OLD_BIN:-} exec python3 -B - <<'PY'
+# Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. See ../lib/dev.py.
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} OLD_BIN=${OLD_BIN:-} exec python3 -B - <<'PY'
 from iso import *
 import random
 

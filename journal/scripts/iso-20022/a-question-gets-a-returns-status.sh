@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A pacs.028 about a payment that never came gets the status of a return with the same number. CONTROL=1 numbers the returns otherwise.
-cd "$(dirname "$0")" && PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=$PWD:$PYTHONPATH exec python3 - <<'PY'
+cd "$(dirname "$0")" && PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=$PWD:$PWD/..:$PYTHONPATH exec python3 - <<'PY'
 from iso import *
 def main():
     network("--currency", "EUR"); g = Gateway(1); p = "R" if CONTROL else ""

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A restarted gateway reads its register again before it pays. CONTROL=1 does not restart it.
-cd "$(dirname "$0")" && PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=$PWD:$PYTHONPATH exec python3 - <<'PY'
+cd "$(dirname "$0")" && PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=$PWD:$PWD/..:$PYTHONPATH exec python3 - <<'PY'
 from iso import *
 def main():
     network("--currency", "EUR", shards=1); g = Gateway(1); stop = time.time() + setting("LOAD_S", 480); stop += (55 - stop) % 60; sent = []

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A reader that takes 8 KiB of a long answer each second loses its connection. CONTROL=1 reads at once.
-cd "$(dirname "$0")" && PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=$PWD:$PYTHONPATH exec python3 - <<'PY'
+cd "$(dirname "$0")" && PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=$PWD:$PWD/..:$PYTHONPATH exec python3 - <<'PY'
 from iso import *
 import http.client
 def main():

@@ -2,8 +2,9 @@
 # Overlapping messages of restamped copies race at five gateways at different distances, which are killed, paused and wiped, while replicas
 # are killed too. A gateway of 0.2.0 (OLD_BIN) has paid some first. Each UETR must pay once at most, as its statuses say, and a new gateway must say the same.
 # STEPS=1 also moves all clocks on and back.
-# Exits 1 if a fault shows, 0 if the product is right, and 2 if it could not try. See lib.py.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd)${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
+# Exits 1 if a fault shows, 0 if the product is right, and 2 if it could not try. See ../lib/dev.py.
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
 from iso import *
 import random
 

@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # Restamped copies, and other TxIds with one UETR, race at three gateways at different distances, while gateways are killed and the shard is paused.
 # Each must pay once at most, as its statuses say, and a new gateway must say the same. It has shown no bug.
-# Exits 1 if a fault shows, 0 if the product is right, and 2 if it could not try. See lib.py.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd)${PYTHONPATH:+:$PYTHONPATH} OLD_BIN=${OLD_BIN:-} exec python3 -B - <<'PY'
+# Exits 1 if a fault shows, 0 if the product is right, and 2 if it could not try. See ../lib/dev.py.
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} OLD_BIN=${OLD_BIN:-} exec python3 -B - <<'PY'
 from iso import *
 import random
 

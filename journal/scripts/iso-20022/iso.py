@@ -1,7 +1,7 @@
 """Messages of ISO 20022, for the scripts here."""
 
-from lib import *
-import lib, uuid, datetime as dt
+from lib.dev import *
+import lib.dev as lib, uuid, datetime as dt
 from concurrent.futures import ThreadPoolExecutor
 
 OLD = os.environ["OLD_BIN"] + "/tallyport"

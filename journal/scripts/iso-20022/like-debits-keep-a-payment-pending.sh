@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # After 40 like JSON debits, a sound payment whose time has nanoseconds is PDNG for good. CONTROL=1 pays another amount.
-cd "$(dirname "$0")" && PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=$PWD:$PYTHONPATH exec python3 - <<'PY'
+cd "$(dirname "$0")" && PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=$PWD:$PWD/..:$PYTHONPATH exec python3 - <<'PY'
 from iso import *
 def main():
     network("--currency", "EUR"); g = Gateway(1)

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Prints the answers to odd XML, and judges races at two gateways that are killed and wiped.
-cd "$(dirname "$0")" && PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=$PWD:$PYTHONPATH exec python3 - <<'PY'
+cd "$(dirname "$0")" && PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=$PWD:$PWD/..:$PYTHONPATH exec python3 - <<'PY'
 from iso import *
 import random, threading
 def main():

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # 100 payments with three namespaces on each element get a 400. CONTROL=1 declares one, once.
-cd "$(dirname "$0")" && PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=$PWD:$PYTHONPATH exec python3 - <<'PY'
+cd "$(dirname "$0")" && PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=$PWD:$PWD/..:$PYTHONPATH exec python3 - <<'PY'
 from iso import *
 def main():
     network("--currency", "EUR", shards=1); g = Gateway(1); m = pay(*(tx() for _ in range(100)))

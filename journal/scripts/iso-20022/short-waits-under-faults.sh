@@ -2,8 +2,9 @@
 # Callers with waits of 0 to 1 s pay, look up, return, reserve, accept and send ISO 20022 at three gateways of each of two cooperatives,
 # while gateways are killed, wiped and paused, and shards stall or lose replicas. No answer that a deadline cuts short may be a "no",
 # and the statements must have just what the callers were told. CONTROL=1 leaves the faults out.
-# Exits 1 if a fault shows, 0 if the product is right, and 2 if it could not try. See lib.py.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd)${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
+# Exits 1 if a fault shows, 0 if the product is right, and 2 if it could not try. See ../lib/dev.py.
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
 from iso import *
 import random
 

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # 0.2.0 pays, and a copy with a new time and a BIC is RJCT CH17. CONTROL=1 pays at the new gateway.
-cd "$(dirname "$0")" && PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=$PWD:$PYTHONPATH exec python3 - <<'PY'
+cd "$(dirname "$0")" && PYTHONDONTWRITEBYTECODE=1 PYTHONPATH=$PWD:$PWD/..:$PYTHONPATH exec python3 - <<'PY'
 from iso import *
 def main():
     network("--currency", "EUR", shards=1); g = Gateway(1)

@@ -2,7 +2,7 @@
 # CROWD commands (10) at once pay and read in one folder. Each answer is held against all that ended before it began.
 # WAY has any of: signals (pauses and kills), locked (the lock is never free), mixed (three are OLD_BIN, release 0.2.0).
 # WAY=plain has none. CONTROL=1: one command at a time.
-. "$(dirname "$0")/../markers/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 import collections, fcntl, random
 WAY = "" if CONTROL else os.environ.get("WAY", "signals")

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A gateway whose clock is FAST seconds fast (55) starts in a stall of STALL seconds (8), and is sent a fresh key.
 # CONTROL=1: its clock is right.
-. "$(dirname "$0")/../markers/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 network(1)
 FAST, STALL = 0 if CONTROL else int(os.environ.get("FAST", 55)), int(os.environ.get("STALL", 8))

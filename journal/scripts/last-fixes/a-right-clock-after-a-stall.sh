@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Commands with right clocks start around the end of a stall of 18 s. None may be told that a clock is wrong.
 # SLOW=SECONDS puts two replicas' clocks that far behind. CONTROL=1: the shard is only idle.
-. "$(dirname "$0")/../markers/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 import collections, random
 SLOW = int(os.environ.get("SLOW", 0))

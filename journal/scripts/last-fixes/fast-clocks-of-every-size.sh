@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A command whose clock is fast must pay, or send nothing. A key that it did not pay must then pay on a right clock.
-. "$(dirname "$0")/../markers/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 network(1)
 def attempt(fast):

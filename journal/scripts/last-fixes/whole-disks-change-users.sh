@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # Under load, replicas are killed and restarted as any of three users, some twice at once. /dev/shm has odd things
 # with the extension of shared markers. No replica may get amnesia, and no payment may be lost.
-. "$(dirname "$0")/../markers/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
-import lib, random
+import lib.deployed as lib, random
 os.chmod(W, 0o755); lib.T = shutil.copy(T, W)
 def give(user, replicas): subprocess.run(["chown", "-R", f"{user}:{user}", *map(machine, replicas)], check=True)
 os.mkfifo("/dev/shm/pipe.shared"); os.symlink("loop.shared", "/dev/shm/loop.shared"); os.mkdir("/dev/shm/tallyport-62003.shared")

@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # A client/ folder is copied to a successor network. Its heights still count there, so `balance` times out, with no word of why.
 # Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. CONTROL=1 copies nothing.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd) exec python3 -B -u - <<'PY'
-from lib import *
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B -u - <<'PY'
+from lib.connectors import *
 
 dev, gateway = network(), Gateway(1)
 for _ in range(200):

@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # A webhook's files are copied to a successor network. Its --after-entry still counts there, so the first entries are never posted.
 # Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. CONTROL=1 leaves --after-entry out.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd) exec python3 -B -u - <<'PY'
-from lib import *
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B -u - <<'PY'
+from lib.connectors import *
 
 pay = lambda: run("transfer", "--from", "1:7=1.00", "--to", "2:9=1.00")
 dev, receiver = network(), Receiver()

@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # A payroll is first run when its key is 300,000 requests old. On another machine a lookup of the key says "Make a new one".
 # Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. CONTROL=1 sends only 50,000.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd) exec python3 -B -u - <<'PY'
-from lib import *
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B -u - <<'PY'
+from lib.connectors import *
 import re
 
 network()

@@ -1,8 +1,9 @@
 #!/usr/bin/env bash
 # A single transfer pays under a key. A payroll with the same payment and the same --key pays it again.
 # Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. CONTROL=1 runs the payroll first.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd) exec python3 -B -u - <<'PY'
-from lib import *
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B -u - <<'PY'
+from lib.connectors import *
 
 network()
 key = run("key").stdout.strip()

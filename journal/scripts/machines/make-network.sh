@@ -2,14 +2,19 @@
 # make-network.sh NAME: deploys the brief's network into KIT/NAME.tgz. Each run needs one of its own.
 # REPLICA_HOSTS are the machines, site by site, in SITES sites that are ROUND_TRIP_MS apart.
 # SHARDS is 40 unless it is set. SETTINGS may be lines such as `block_interval_ms = 60`, for the plan, the manifest or each replica.
+# COOPERATIVES and ACCOUNTS, of each, may be set too. With GIANT_SHARD, that shard has the first machine of each site to itself.
 set -euo pipefail
 read -ra hosts <<<"$REPLICA_HOSTS"
-shards=${SHARDS:-40} scratch=$(mktemp -d) && cd "$scratch"
+GIANT_SHARD=${GIANT_SHARD:-} shards=${SHARDS:-40} scratch=$(mktemp -d) && cd "$scratch"
+cooperatives=${COOPERATIVES:-$((10 * shards))} each=$((${#hosts[@]} / SITES))
 apply() { while read -r line; do [[ -z $line ]] || sed -i "s/^${line%% *} = .*/$line/" "$@"; done <<<"${SETTINGS:-}"; }
-for n in "${!hosts[@]}"; do echo "${hosts[n]},site$((n * SITES / ${#hosts[@]}))"; done | sed 1ihost,site >machines.csv
-tallyport deploy plan --machines machines.csv --shards "$shards" --cooperatives $((10 * shards)) --accounts-per-cooperative 50000 --opening-balance 1000000
+for n in "${!hosts[@]}"; do [[ $GIANT_SHARD && $((n % each)) == 0 ]] || echo "${hosts[n]},site$((n / each))"; done | sed 1ihost,site >machines.csv
+tallyport deploy plan --machines machines.csv --shards "$shards" --cooperatives "$cooperatives" --accounts-per-cooperative "${ACCOUNTS:-50000}" --opening-balance 1000000
 apply plan.toml
-tallyport deploy keygen --dir players --cooperative 0-$((10 * shards - 1)) --auditor
+for ((site = 0; site < SITES && ${#GIANT_SHARD}; site++)); do
+    sed -Ezi "s/(id = \"$GIANT_SHARD-.\"\naddress = \")[^\"]*(\"\nsite = \"site$site\")/\1${hosts[site * each]}:7400\2/" plan.toml
+done
+tallyport deploy keygen --dir players --cooperative 0-$((cooperatives - 1)) --auditor
 for host in "${hosts[@]}"; do tallyport deploy keygen --dir "$host" --host "$host"; done
 tallyport deploy assemble --round-trip-ms "$ROUND_TRIP_MS" ./*/part.toml
 apply network.toml

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Three replicas run for a while with other markers, as on standby machines or under another user, and come back with the same disks.
 # Their logs have been pruned past what the first markers name, so they get amnesia. CONTROL=1: they never leave.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 deploy(shards=1)
 subprocess.run(r"sed -i -E 's/^(history_bytes|snapshot_interval_bytes) = .*/\1 = 262144/' m?/replicas/*/replica.toml", shell=True, check=True)

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Four replicas get new disks, one at a time, so their logs begin again. After a payment, images from before that are put back, with no reboot.
 # Those logs are longer than the markers say, so none gets amnesia. CONTROL=1: no new disks in between.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 network(shards=1)
 OLD, BEHIND = shard(0, range(4)), "0-4"

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Three machines' images are attached at another path, without a reboot, and the usual path becomes a link to that.
 # The markers are for the old path, so none gets amnesia. CONTROL=1: the images are put at the old path.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 network(shards=1)
 OLD, BEHIND = shard(0, range(3)), shard(0, [3, 4])

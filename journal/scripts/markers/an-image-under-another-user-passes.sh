@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # Three machines' images are put back under another user, without a reboot. Neither user is root.
 # WAY=whole: all seven whole disks change their user and back, and must go on. CONTROL=1: the user stays.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
-import lib
+import lib.deployed as lib
 os.chmod(W, 0o755); lib.T = shutil.copy(T, W)
 def give(user, replicas): subprocess.run(["chown", "-R", f"{user}:{user}", *map(machine, replicas)], check=True)
 deploy(shards=1); give(62001, ADDRESS); start(*ADDRESS); all_vote()

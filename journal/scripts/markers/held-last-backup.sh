@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Supervisors are told to stop just after a payment. Three come back from images after a reboot. CONTROL=1: SIGKILL, which is L10.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 network(shards=1)
 OLD, BEHIND = shard(0, range(3)), shard(0, [3, 4])
@@ -26,7 +26,7 @@ for n in range(20):
     if n % 2: [PROCESSES[it].terminate() for it in OLD]; [PROCESSES[it].wait() for it in OLD]
     kill(*OLD)
 start(*ADDRESS); all_vote()
-import lib; new = lib.T
+import lib.deployed as lib; new = lib.T
 for program in [os.environ["OLD_BIN"] + "/tallyport", new]:
     [it.terminate() for it in PROCESSES.values()]; [it.wait() for it in PROCESSES.values()]
     lib.T = program; start(*ADDRESS); all_vote(); must("transfer --dir c3 --from 3:1=0.01 --to 3:2=0.01")

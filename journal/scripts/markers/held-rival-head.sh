@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # L10 forks a shard while its stores are not mounted. They then turn up. Is the fork proved, the head kept, and does a resume then work?
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 network(shards=2)
 OLD, BEHIND = shard(0, range(3)), shard(0, [3, 4]); FIVE = OLD + BEHIND

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # L46 on real processes: logs of 1 MiB under a burst. Does a rebuild have all history without the unended copies?
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 deploy(shards=2)
 subprocess.run(r"sed -i -E 's/^(log_segment_bytes|snapshot_interval_bytes) = .*/\1 = 1048576/' m?/replicas/*/replica.toml", shell=True, check=True)

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Asks the same questions about cooperative 1's past after each move, with its old shard stopped, and after a prune. See ../clients/lib.py.
+"""Asks the same questions about cooperative 1's past after each move, with its old shard stopped, and after a prune. See ../lib/dev.py.
 
 An answer must stay the same. Only with a shard stopped, or after the prune, may it be a 410 or a 503. Nothing may pay again.
 """

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Cooperatives 1 and 2 are paid once, 1 moves, and both are quiet until that is pruned. Both must then get today's reports. See ../clients/lib.py."""
+"""Cooperatives 1 and 2 are paid once, 1 moves, and both are quiet until that is pruned. Both must then get today's reports. See ../lib/dev.py."""
 
 import sys
 from pathlib import Path

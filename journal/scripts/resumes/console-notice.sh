@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # The console's notice of an unsettled transfer. WAY=balance: it turns to Committed beside a certified balance that lacks it. WAY=late: it says for ever that the console does not answer. WAY=network: W46 for real.
 # Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. CONTROL=1: the user clicks 'Send it again' instead of waiting.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd) exec python3 -B -u - <<'PY'
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B -u - <<'PY'
 from mine import *
 import re
 from playwright.sync_api import sync_playwright

@@ -1,8 +1,11 @@
-"""Adds to connectors/lib.py: parties with folders of their own, of either release, and readers that follow the documents."""
+"""Adds to ../lib/connectors.py: parties with folders of their own, of either release, and readers that follow the documents."""
 
 import sys
-import lib
-from lib import *
+from pathlib import Path
+
+sys.path.append(str(Path(__file__).absolute().parents[1]))
+import lib.connectors as lib
+from lib.connectors import *
 
 NEW, OLD, STEP = lib.T, os.environ["OLD_BIN"] + "/tallyport", 10**13
 

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # If a cooperative's last kept entry has been pruned, readers are told of an empty range, and keep the undone credit. It needs faketime.
 # Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. CONTROL=1: nothing is pruned.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd) exec python3 -B -u - <<'PY'
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B -u - <<'PY'
 import mine
 from mine import *
 preload = subprocess.check_output("faketime -m -f +0 printenv LD_PRELOAD".split(), text=True).strip()

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
 # A gateway of 0.2.0 posts credits after a resume with bare cursors. An upgraded one then calls those cursors undone, and posts them again under the same ids, so a receiver loses them. WAY=replay: one gateway, upgraded after the resume, and a replay.
 # Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try. CONTROL=1: both gateways are new.
-PYTHONPATH=$(cd "$(dirname "$0")" && pwd) exec python3 -B -u - <<'PY'
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B -u - <<'PY'
 from mine import *
 replay = os.environ.get("WAY") == "replay"
 manual = Path(os.environ["DOCS"], "webhooks.md").read_text()

@@ -2,8 +2,9 @@
 # `reservation accept` by the id that the payer got reads every notice since, and so never ends in time at a busy cooperative.
 # CONTROL=1 leaves the later reservations out. OLD=FOLDER also times the command of 390b6090.
 # Exits 1 if the fault shows, 0 if the product is right, and 2 if it could not try.
-PYTHONPATH="$(dirname "$0")"${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
-from lib import *
+here=$(cd "$(dirname "$0")" && pwd)
+PYTHONPATH=$here:$here/..${PYTHONPATH:+:$PYTHONPATH} exec python3 -B - <<'PY'
+from lib.dev import *
 SECONDS, TRIP, TIMEOUT = setting("SECONDS_OF_LOAD", 15), setting("ROUND_TRIP_MS", 150), setting("TIMEOUT", "10")
 
 def main():

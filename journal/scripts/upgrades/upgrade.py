@@ -1,9 +1,10 @@
-"""Makes a network with an old release, upgrades it under load, and holds its books against what the callers were told.
+"""Makes a network with an old release, upgrades it and switches format 3 on under load, and holds its books against what the callers were told.
 
 The argument is the old release's format. `tallyport` is the old release's Python client. Each payment has a reference of its own.
 """
 
 import base64
+import csv
 import hmac
 import json
 import os
@@ -30,6 +31,7 @@ FORMAT = int(sys.argv[1])
 NEW, OLD = (str(Path(os.environ[name], "tallyport").resolve()) for name in ["TALLYPORT_BIN", "OLD_BIN"])
 NEW_CLIENT = Path(__file__).resolve().parents[3] / "clients/python/src"
 MACHINES, COOPERATIVES, OPENING = range(1, 8), range(4), 1_000_000
+PAY_DAY = time.strftime("%F", time.gmtime(time.time() + 86_400))
 children, supervisors, gateways, clients, secrets = [], {}, {}, {}, {}
 faults, calls, due, payrolls, hooked = [], [], {}, {}, defaultdict(list)
 enough, upgrading = threading.Event(), threading.Event()
@@ -126,7 +128,11 @@ class Receiver(BaseHTTPRequestHandler):
         check(signature in self.headers["webhook-signature"], f"webhook {c} has another secret")
         if FORMAT == 2:
             old.verify_webhook(body, self.headers, secrets[c])
-        hooked[c] += [event for event in json.loads(body)["data"] if event["type"].startswith("entry.")]
+        message = json.loads(body)
+        if message["type"] == "entry.undone":
+            check(all(it["data"]["cursor"] <= message["data"]["after"] for it in hooked[c]), f"the rebuild has undone entries: {message}")
+        elif message["type"] == "entry.batch":
+            hooked[c] += message["data"]
         self.send_response(204)
         self.end_headers()
 
@@ -186,20 +192,39 @@ def payroll(name, count, flags="", payers=(1,), amount=3):
             owe(reference, {a: amount}, {b: amount})
     elif amount < OPENING:
         owe(name, {lines[0][0]: amount * count}, {b: amount for _, b, _ in lines})
-    words = f"transfer --csv {name}.csv {flags} --timeout 150"
-    # The changelog's step: a payroll that had no name takes its file's.
-    payrolls[name] = words + ("" if "--name" in flags or "--key" in flags else f" --name {name}.csv")
-    return words + " --dir bank"
+    # The changelog's steps: a payroll that had no name takes its file's, and a key goes with `--was`.
+    if FORMAT == 2 and "--name" not in flags and "--key" not in flags:
+        flags += f" --name {name}.csv"
+    today = flags.replace("--key", "--was") + ("" if "--name" in flags else f" --name {name}.csv")
+    payrolls[name] = new_payroll(f"{name}.csv", lines[0][0], today)
+    return f"transfer --csv {name}.csv {flags} --timeout 150 --dir bank"
 
 
-def run_payrolls(folder, may_pay=()):
-    for name, words in payrolls.items():
-        out = expect(NEW, f"{words} --dir {folder} --json", 1 if name == "declined" else 0)
-        paid = re.search(r'"paid_now": *(\d+)', out)
-        if name in may_pay:
-            say(f"the payroll {name} pays {paid and paid[1]} more")
-        elif name != "declined":
-            check(paid and paid[1] == "0", f"the payroll {name} in {folder} has {paid and paid[0]}")
+def new_payroll(file, employer, flags):
+    total = sum(int(row["amount"]) for row in csv.DictReader(Path(file).read_text().splitlines()))
+    return f"payroll {file} --employer {employer} --date {PAY_DAY} --expect-total {total / 100:.2f}{'EUR' * (FORMAT == 2)} {flags} --timeout 150"
+
+
+def run_payrolls(folder):
+    """No payroll of the old release is paid again. The rest of the one that was cut is paid once, under a new name."""
+    for name, words in list(payrolls.items()):
+        done = subprocess.run([NEW, *words.split(), "--dir", folder], capture_output=True, text=True, timeout=400)
+        if name == "declined" and FORMAT == 1:
+            # Release 0.1.0 kept a decline only in its own folder. So this is the first payment, and must be the last.
+            check(done.returncode == 0, f"the declined payroll exits {done.returncode}")
+            owe(name, {"2:10": OPENING + 1}, {"0:20": OPENING + 1})
+            continue
+        # Several cooperatives pay `lines`, which this release refuses for that alone.
+        is_known = name == "lines" or "an earlier release has run" in done.stderr
+        check(done.returncode == 2 and is_known, f"the payroll {name} in {folder} exits {done.returncode}: {done.stdout} {done.stderr}")
+        if name == "cut" and not os.path.exists("rest.csv"):
+            shutil.copy(re.search(r"its unpaid lines are in (\S+),", done.stderr)[1], "rest.csv")
+            out = run(NEW, new_payroll("rest.csv", "3:10", "--line-by-line --name rest") + f" --dir {folder} --json")
+            say(f"the payroll that was cut pays {json.loads(out)['paid_now']} more")
+    out = run(NEW, new_payroll("rest.csv", "3:10", "--line-by-line --name rest") + f" --dir {folder} --json")
+    check(json.loads(out)["paid_now"] == 0, f"the rest was paid again in {folder}")
+    expect(NEW, f"transfer --from 0:16=0.03 --to 3:16=0.03 --reference undated --key CBS-1 --dir {folder}")
+    owe("undated", {"0:16": 3}, {"3:16": 3})
 
 
 def iso(id, when):
@@ -321,11 +346,7 @@ def upgrade():
         whole(n)
 
 
-def rebuild():
-    """Shard 1 loses all seven disks while it is idle, and comes back from stores that the old release began."""
-    for n in 1, 2:
-        up(n)
-        whole(n)
+def switch():
     if FORMAT == 1:
         os.makedirs("auditor/council", exist_ok=True)
         run(NEW, "amend keygen auditor/council/ann.key")
@@ -333,6 +354,15 @@ def rebuild():
         for n in MACHINES:
             run(NEW, f"amend --dir m{n} sign council.toml")
         run(NEW, "amend --dir auditor submit council.toml --timeout 60")
+        copy("auditor/council", "auditor.backup")
+    run(NEW, "amend --dir auditor format 3 --timeout 120")
+
+
+def rebuild():
+    """Shard 1 loses all seven disks while it is idle, and comes back from stores that the old release began."""
+    for n in 1, 2:
+        up(n)
+        whole(n)
     time.sleep(20)
     down(*gateways.values())
     time.sleep(10)
@@ -397,6 +427,14 @@ def main():
     say(f"the upgrade begins, after {len(calls)} calls")
     upgrading.set()
     upgrade()
+    if FORMAT == 2:
+        second_time = now()
+        for id, when in ("T-1", now()), ("T-4", second_time):
+            iso(id, when)
+        expect(OLD, f"{single} --dir bank")
+    expect(NEW, f"{payrolls['cut']} --dir bank", 3)
+    say(f"the switch to format 3 begins, after {len(calls)} calls")
+    switch()
     say(f"it has ended, after {len(calls)} calls")
     time.sleep(5)
     enough.set()
@@ -406,11 +444,11 @@ def main():
     # After 130 s, keys and a payroll's attempts are too old to start, and must be found in history.
     time.sleep(int(os.environ.get("PAUSE", 0)))
     repeat(calls)
-    run_payrolls("bank", may_pay=["cut"])
+    run_payrolls("bank")
     expect(NEW, f"{single} --dir bank")
     expect(NEW, "transfer --dir bank --from 3:13=1.00 --to 0:1=1.00", 1)
     if FORMAT == 2:
-        for id, when in ("T-1", first_time), ("T-1", now()), ("T-2", now()), ("T-2", first_time), ("T-3", now()):
+        for id, when in ("T-1", first_time), ("T-1", now()), ("T-2", now()), ("T-2", first_time), ("T-3", now()), ("T-4", now()), ("T-4", second_time):
             iso(id, when)
         check(isinstance(clients[2].accept(next(clients[2].notices()), idempotency_key=old.new_key()), old.Committed), "the old reservation did not pay")
         owe("held", {"1:14": 900}, {"2:14": 900})
@@ -422,8 +460,7 @@ def main():
         owe("batch", {"0:15": 2}, {"3:15": 2})
         clients[1].credit(credit), clients[1].positions(), clients[1].accounts(), clients[1].period_statement("1:11")
         clients[1].camt053("1:12"), clients[1].webhook()
-        expect(OLD, f"{single} --dir bank")
-        expect(OLD, f"{payrolls['cut']} --dir bank")
+        expect(OLD, "transfer --csv cut.csv --line-by-line --dir bank", 2)
     clients[1].progress()
     check(next(clients[1].feed(after=3)).cursor == 4, "the feed")
     entries = books()

@@ -2,12 +2,12 @@
 # One gateway pays RATE times a second (1000) at a round trip of RTT ms (200), while ROUNDS times (6):
 #   TRIGGER=pause|kill   its whole shard is out for 7 s        TRIGGER=keys   the council replaces its key
 # Exits 1 if a transfer that was sent in or after such a round does not commit within 10 s of its end. CONTROL=1: no trigger.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
-import lib, collections, random
+import lib.deployed as lib, collections, random
 get = lambda name, default: type(default)(os.environ.get(name, default))
 rtt, trigger, now, plain = get("RTT", 200), get("TRIGGER", "pause"), time.monotonic, must
-far = subprocess.Popen([sys.executable, os.environ["PYTHONPATH"] + "/distance.py", str(rtt)], stdout=subprocess.PIPE); far.stdout.readline()
+far = subprocess.Popen([sys.executable, os.environ["HERE"] + "/distance.py", str(rtt)], stdout=subprocess.PIPE); far.stdout.readline()
 lib.must = lambda line: plain(line.replace("--round-trip-ms 20", f"--round-trip-ms {rtt}"))
 open("quick.c", "w").write("int fsync(int fd) { return 0; } int fdatasync(int fd) { return 0; }")
 subprocess.run("cc -shared -fPIC -o quick.so quick.c".split(), check=True); os.environ["LD_PRELOAD"] = W + "/quick.so"

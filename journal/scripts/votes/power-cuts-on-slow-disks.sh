@@ -6,9 +6,9 @@
 #   OLD=3         so many replicas of each shard run $OLD_BIN       QUICK=3  so many have quick disks      ONE_SHARD=1  so has all of shard 1
 #   RATE=10, SEED, SECONDS_OF_LOAD=80
 # Exits 1 for a double vote, a fork, a wrong balance, or no outcome in 10 s of quorums. CONTROL=1: no kills under load.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
-import lib, random, collections
+import lib.deployed as lib, random, collections
 get = lambda name, default=0: int(os.environ.get(name, default))
 rng, sync, new, kills = random.Random(get("SEED", 1)), get("SYNC", 200), T, os.environ.get("KILLS", "any")
 open("slow.c", "w").write("""

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # A payroll is paused, as by Ctrl-Z. `balance` in the same folder must still answer. CONTROL=1: it is not paused.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 network(shards=1)
 open("pay.csv", "w").write("from,to,amount\n" + "".join(f"2:{n % 50},1:{n % 900},{1 + n // 900}\n" for n in range(30000)))

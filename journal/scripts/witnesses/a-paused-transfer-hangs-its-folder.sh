@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A transfer is paused, as by Ctrl-Z, while it files its request. Another command in that folder must still end, and well.
 # CONTROL=1: the first is paused while it waits for its answer.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 network(shards=1)
 run("transfer --from 2:1=1.00 --to 1:1=1.00 --dir c2").returncode and cannot("no payment")

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A shard forks while its store is away (L10), and halts once a witness is back. Its operators follow the runbook's "A fork".
 # The shard must then go on. CONTROL=1: the store has no block of the lost branch.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 deploy(shards=1)
 for i in range(1, 8): os.makedirs(f"store/{i}"); must(f"deploy archive --dir m{i} {W}/store/{i}")

@@ -2,9 +2,9 @@
 # Commands of this version pay at once in one folder, with syncs of 10 ms. Each must leave its height where 0.2.0 reads it.
 # WAY=paused: one pays while another is paused with the folder's lock, and 0.2.0's ($OLD_BIN) then reads beside a replica that is cut off.
 # CONTROL=1: they pay in turn, or this version reads.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
-import lib
+import lib.deployed as lib
 network(shards=2)
 must("balance 2:1 --dir c2"); cut_off("0-3"); sleep(2)
 missed = []

@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # A shard is resumed, and its gateway confirms a payment. Five replicas then return with images from WHEN: before, step5 or after.
 # WITNESS: gateway, restarted, store or shard. SHARD: the one that is lost.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 WHEN, WITNESS, S = os.environ.get("WHEN", "before"), os.environ.get("WITNESS", "gateway"), int(os.environ.get("SHARD", 1))
 deploy(shards=2)

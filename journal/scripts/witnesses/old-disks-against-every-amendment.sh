@@ -2,7 +2,7 @@
 # Three disks from before an amendment return beside two that missed it, and one witness knows of a later commit.
 # CHANGE: none, admit, replace-key, rekey2, rekey-replace, seat2, seat-old, admit-seat, address, timing, rules, auditor, council, suspend.
 # WITNESS: gateway, restarted (the gateway, too), store. MARKERS=1 leaves /dev/shm. Afterwards the true disks return, and a transfer is timed.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 CHANGE, WITNESS = os.environ.get("CHANGE", "none"), os.environ.get("WITNESS", "gateway")
 deploy(shards=1)

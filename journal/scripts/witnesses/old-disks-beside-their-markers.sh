@@ -1,7 +1,7 @@
 #!/usr/bin/env bash
 # Three volumes are put back without a reboot, so each machine's marker proves that its log has lost votes. No other witness is up.
 # They must not undo the payment. CONTROL=1: the disks are intact, and the five must go on.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 network(shards=1)
 OLD, BEHIND = shard(0, [0, 1, 2]), shard(0, [3, 4])

@@ -1,9 +1,9 @@
 #!/usr/bin/env bash
 # Random restarts, reboots and outages with intact disks. After each, a transfer must be decided within 10 s.
 # SEED chooses them. OLD_BIN=folder starts half of the processes from that release. SEAT=1 changes a seat first.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
-import lib, random
+import lib.deployed as lib, random
 r, NEW = random.Random(os.environ.get("SEED", "1")), T
 def pick(): lib.T = r.choice([NEW, os.environ.get("OLD_BIN", os.path.dirname(NEW)) + "/tallyport"])
 deploy(shards=2)

@@ -1,6 +1,6 @@
 #!/usr/bin/env bash
 # Every sync of a gateway and of a command takes SYNC seconds. The shard is healthy. CONTROL=1: no delay. Needs strace.
-. "$(dirname "$0")/lib.sh"
+. "$(dirname "$0")/../lib/scene.sh"
 scene <<'PY'
 network(shards=1)
 ms = 1 if CONTROL else int(float(os.environ.get("SYNC", 4)) * 1000)

@@ -87,7 +87,7 @@ class Directory:
     auditor: str
     members: tuple[Member, ...]
     stream_weight: int
-    nominees: Mapping[int, str] = field(default_factory=dict)
+    learners: Mapping[int, str] = field(default_factory=dict)
     """By the place of their seat in `replica_keys`. All replicas' keys are in lower case."""
     retired: frozenset[str] = frozenset()
     halted: frozenset[int] = frozenset()
@@ -122,7 +122,7 @@ class Directory:
         return replace(self, members=members)
 
     def all_keys(self) -> list[bytes]:
-        keys = [self.auditor, self.agent, *self.replica_keys, *self.nominees.values()]
+        keys = [self.auditor, self.agent, *self.replica_keys, *self.learners.values()]
         keys += self.council.keys if self.council else []
         keys += [key for member in self.members for key in (member.key, member.recovery)]
         keys += [member.names_key for member in self.members]

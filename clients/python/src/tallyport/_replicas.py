@@ -119,7 +119,7 @@ class Nominate(_Placed):
         self.check(to)
         key = self.key.lower()
         _require(key not in to.replica_keys and key not in to.retired, "the key has had a seat")
-        return replace(to, nominees={**to.nominees, self.place: key})
+        return replace(to, learners={**to.learners, self.place: key})
 
 
 class Seat(_OfSeat):
@@ -130,13 +130,13 @@ class Seat(_OfSeat):
         return self.encode_seat() + bytes.fromhex(self.key)
 
     def check(self, within: Directory) -> None:
-        _require(within.nominees.get(self.place) == self.key.lower(), "the key is no nominee's")
+        _require(within.learners.get(self.place) == self.key.lower(), "the key is no learner's")
 
     def apply(self, to: Directory) -> Directory:
         self.check(to)
-        keys, nominees = list(to.replica_keys), dict(to.nominees)
-        retired, keys[self.place] = to.retired | {keys[self.place]}, nominees.pop(self.place)
-        return replace(to, replica_keys=tuple(keys), nominees=nominees, retired=retired)
+        keys, learners = list(to.replica_keys), dict(to.learners)
+        retired, keys[self.place] = to.retired | {keys[self.place]}, learners.pop(self.place)
+        return replace(to, replica_keys=tuple(keys), learners=learners, retired=retired)
 
 
 def check_seating(before: Directory, seats: list[Seat]) -> None:
@@ -180,7 +180,7 @@ class Resume(Table):
         return replace(
             to,
             replica_keys=(*old[:start], *map(str.lower, self.keys), *old[end:]),
-            nominees={at: key for at, key in to.nominees.items() if not start <= at < end},
+            learners={at: key for at, key in to.learners.items() if not start <= at < end},
             retired=to.retired | set(old[start:end]),
             halted=to.halted - {self.shard},
             resumed={**to.resumed, self.shard: self.view},

@@ -164,9 +164,9 @@ class Submission:
         if receipt.action != self.action:
             return Unknown(request.id, "the gateway gave the receipt of another request")
         is_unsigned = request.reason == "unsigned" and has_co_payers(self.action)
-        # The submitter's own leg is never the unsigned one, so 0 stands for a withdrawal.
-        is_withdrawn = receipt.reason == "not_signed" and receipt.leg == 0
-        if is_unsigned and (is_withdrawn or receipt.reason == "expired"):
+        # The submitter's own leg is never the unsigned one, so 0 stands for a cancellation.
+        is_cancelled = receipt.reason == "not_signed" and receipt.leg == 0
+        if is_unsigned and (is_cancelled or receipt.reason == "expired"):
             return Aborted(receipt.id, "unsigned", None, receipt)
         return outcome_of(receipt)
 

@@ -442,9 +442,9 @@ class Client:
             yield page
             if not page.has_more:
                 return
-            # Only the statement's end is taken from that address, so the token goes nowhere else.
-            last = httpx.URL(page.next_page).params.get("until")
-            end = {} if last is None else {"until": last}
+            # Only these parameters are taken from that address, so the token goes nowhere else.
+            given = httpx.URL(page.next_page).params
+            end = {name: given[name] for name in ("until", "skip_pruned") if name in given}
             after = after if is_newest_first else page.next
 
     def positions(

@@ -1,4 +1,4 @@
-"""Takes the steps under "Lapses" in `docs/receipt.md`."""
+"""Takes the steps under "Proofs of expiry" in `docs/receipt.md`."""
 
 import struct
 from dataclasses import dataclass, field

@@ -58,7 +58,9 @@ impl History {
             let summary = match walk.next(self, has_some).await {
                 Some(Step::Segment(summary, reach)) => {
                     let room = MAX_EXTRACTS - proofs.len();
-                    proofs.extend(self.extracts(&summary, series, &wanted, room, reach).await);
+                    let check = |it: &[ExtractProof]| self.check_extracts(it, wanted.start);
+                    proofs
+                        .extend(self.extracts(&summary, series, &wanted, room, reach, check).await);
                     shorten(&mut proofs);
                     wanted.start = proofs.last().map_or(wanted.start, end);
                     summary
@@ -82,13 +84,15 @@ impl History {
     }
 
     /// Up to `room` consecutive extracts of one segment, from the one with the first entry wanted.
-    async fn extracts(
+    /// Those from the store must pass `check`.
+    pub(super) async fn extracts(
         &self,
         summary: &Summary,
         series: Series,
         wanted: &Range<u64>,
         room: usize,
         reach: Reach,
+        check: impl Fn(&[ExtractProof]) -> Result<(), Flaw>,
     ) -> Vec<ExtractProof> {
         let (mut proofs, mut next) = (Vec::new(), wanted.start);
         for block in self.blocks_with_entries(summary.last_segment(), series, wanted) {
@@ -108,7 +112,7 @@ impl History {
             let proofs =
                 segment::extracts(self.network(), series, wanted.clone(), room, [&blocks, &own])?;
             if source == Reach::Store {
-                self.check_extracts(&proofs, wanted.start)?;
+                check(&proofs)?;
             }
             Ok(proofs)
         };

@@ -42,7 +42,7 @@ pub struct Health {
     /// What they may grow to: the limit, or less if the disk has no room for that.
     pub room_bytes: u64,
     /// Segments that have ended, and are neither on the disk nor in the store. It is at least 1 while
-    /// the open segment has a gap, until what was refilled has been synced, and until what the store
+    /// the open segment has a gap, until what was backfilled has been synced, and until what the store
     /// claims has been listed there.
     pub missing_segments: u64,
     /// Segments that were put in the store again, having been missing or spoiled there.

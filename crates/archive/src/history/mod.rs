@@ -3,7 +3,7 @@
 //! ```text
 //! final block ─▶ loose ─segment ends─▶ local file ─upload─▶ object store
 //!                  ▲                                              │
-//!        peers ─refill◀────────── missing or spoiled ◀─scrub, or any read
+//!        peers ─backfill◀────────── missing or spoiled ◀─scrub, or any read
 //! ```
 //!
 //! | File | Is about |
@@ -13,7 +13,7 @@
 //! | [`writer`] | The local disk |
 //! | [`upload`] | Putting files in the store, and dropping them once they are verified there |
 //! | [`clearing`] | Doing only that, on a disk that is full |
-//! | [`refill`], [`pieces`] | Getting what is nowhere from peers |
+//! | [`backfill`], [`pieces`] | Getting what is nowhere from peers |
 //! | [`review`] | Replacing what retired keys have made up |
 //! | [`scrub`], [`roll_call`] | Reading the whole archive, slowly, and listing it, to find what it has lost |
 //! | [`sources`], [`walk`] | Finding a segment by the catalog, and reading it from the nearest place |
@@ -29,7 +29,13 @@
 //!
 //! **Proved.** Whatever comes from the store or from a peer is checked against certificates and the
 //! ledger's catalog before it is used. Only the replica's own disk is trusted, behind checksums.
+//!
+//! **Absent.** Only a replica of an id's home says that it was never decided, once its ledger will never admit the id and it has
+//! searched every segment that could hold it. One that cannot read such a segment says nothing. "Too old" is said only of segments that
+//! were pruned, and that the catalog dates beyond the retention. A shard cannot know of a credit that it has yet to take, so a client
+//! believes "too old" from another shard only once a later header of home shows that this shard is not behind.
 
+mod backfill;
 mod bookmarks;
 mod clearing;
 mod custody;
@@ -39,13 +45,13 @@ mod holdings;
 mod lookup;
 mod loose;
 mod pieces;
-mod refill;
 mod review;
 mod roll_call;
 mod roster;
 mod scrub;
 mod search;
 mod sources;
+mod trail;
 mod unended;
 mod upload;
 mod walk;
@@ -69,18 +75,18 @@ use tallyport_protocol::{
 use tallyport_store::{Disk, StoreError};
 use tokio::sync::Notify;
 
-use self::{bookmarks::Bookmarks, holdings::Holdings, sources::Caches};
 pub use self::{
+    backfill::{Offer, Want, Wants},
     entries::Entries,
     held::Custody,
     holdings::Health,
     lookup::{Lookup, MAX_SEGMENTS_PER_LOOKUP},
     pieces::{Piece, Progress},
-    refill::{Offer, Want, Wants},
     sources::Reach,
     unended::{has_unended, prune_unended},
     writer::read_replaceable,
 };
+use self::{bookmarks::Bookmarks, holdings::Holdings, sources::Caches};
 use crate::{Archive, store::Impatient};
 
 /// What a history is given.
@@ -111,7 +117,7 @@ struct Shared {
     setup: Setup,
     /// The store of `setup`'s archive.
     store: Arc<Impatient>,
-    /// Whether the refill has stopped giving the store a head start.
+    /// Whether the backfill has stopped giving the store a head start.
     is_store_slow: AtomicBool,
     /// When the ledger last moved.
     followed: Mutex<Duration>,
@@ -123,10 +129,10 @@ struct Shared {
     rng: Mutex<ChaCha20Rng>,
     writing: Notify,
     uploading: Notify,
-    refilling: Notify,
+    backfilling: Notify,
     listing: Notify,
     wants: mpsc::UnboundedSender<(u8, Want)>,
-    /// The peer that was asked last, and the way to the refill that waits for it.
+    /// The peer that was asked last, and the way to the backfill that waits for it.
     asked: Mutex<Option<(u8, oneshot::Sender<Offer>)>>,
 }
 
@@ -148,7 +154,7 @@ impl History {
             rng: Mutex::new(ChaCha20Rng::from_seed(setup.seed)),
             writing: Notify::new(),
             uploading: Notify::new(),
-            refilling: Notify::new(),
+            backfilling: Notify::new(),
             listing: Notify::new(),
             asked: Mutex::new(None),
             is_store_slow: AtomicBool::new(false),
@@ -169,7 +175,7 @@ impl History {
             never = self.upload() => match never {},
             never = self.archive_amendments() => match never {},
             never = self.copy_unended() => match never {},
-            never = self.refill() => match never {},
+            never = self.backfill() => match never {},
             never = self.search_slow_store() => match never {},
             never = self.scrub() => match never {},
             never = self.call_rolls() => match never {},

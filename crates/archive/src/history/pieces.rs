@@ -1,4 +1,4 @@
-//! Refilling a block that is too long for one answer.
+//! Backfilling a block that is too long for one answer.
 //!
 //! No rule keeps a block's history within a frame: a commit of a thousand legs weighs one, and any
 //! number of transfers can time out together. So a long block goes in *pieces*, all from one peer: its

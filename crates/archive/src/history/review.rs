@@ -13,7 +13,7 @@ use tallyport_protocol::{
     catalog::{Filed, Summary},
 };
 
-use super::{History, loose::Block, refill::Asking};
+use super::{History, backfill::Asking, loose::Block};
 
 impl History {
     /// Has all that was recorded so far reviewed. It comes before the [catalog](Self::follow) that it is to be held against.

@@ -4,7 +4,7 @@
 //! disks, and a stalled shard never ends the segment. A resume would keep their payments, and lose their outcomes and entries.
 //!
 //! So a replica copies its open segment to `unended/INDEX` once that stops growing: at once if it is this run's first,
-//! since the store may be new, and otherwise once the shard stalls or the replica is told to stop. The refill reads it when no peer has those blocks.
+//! since the store may be new, and otherwise once the shard stalls or the replica is told to stop. The backfill reads it when no peer has those blocks.
 //!
 //! After a resume the old copy may be all that is left of an earlier segment. It then moves to `unended/INDEX-SEGMENT`, until that is pruned.
 

@@ -11,10 +11,10 @@
 //! new name, and the old one is [tried again](History::salvage) whenever some history is missing.
 //!
 //! The log is pruned only behind a sync. So whatever a power cut tears here is in the log, and its
-//! replay writes that segment again, or else it was refilled and did not count as held yet. A file that
+//! replay writes that segment again, or else it was backfilled and did not count as held yet. A file that
 //! the inventory does not name is read, and copied, before it counts. Other damage shows when a file is read, and is then repaired.
 //!
-//! Snapshots ask for syncs. The writer makes one of its own when one is owed, as after a refill, or
+//! Snapshots ask for syncs. The writer makes one of its own when one is owed, as after a backfill, or
 //! a peer waits for it. It also does when `history-loose` alone is over the limit, and some of it has since
 //! been filed or archived, because an idle shard may save no snapshot for a long time.
 
@@ -32,7 +32,7 @@ const PREFIX: &str = "history-";
 const LOOSE: &str = "history-loose";
 const IN_DOUBT: &str = "history-in-doubt";
 
-/// Each sync writes the whole open segment. So those that a long refill owes, or that a liar asks
+/// Each sync writes the whole open segment. So those that a long backfill owes, or that a liar asks
 /// for, are at least this far apart.
 const SYNC_PAUSE: Duration = Duration::from_millis(500);
 
@@ -144,7 +144,7 @@ impl History {
                 return error;
             }
             self.0.uploading.notify_one();
-            self.0.refilling.notify_one();
+            self.0.backfilling.notify_one();
             if let Err(error) = self.await_writing(rested).await {
                 return error;
             }

@@ -155,7 +155,7 @@ fn chain_over(blocks: &[BlockDecisions]) -> Detail {
 }
 
 #[tokio::test(start_paused = true)]
-async fn every_decision_and_entry_is_served_from_the_store_and_refilled_onto_a_new_disk() {
+async fn every_decision_and_entry_is_served_from_the_store_and_backfilled_onto_a_new_disk() {
     let mut rig = Rig::of(books()).run(1..3).await;
     rig.assert_whole(1).await;
     rig.start(0).await;
@@ -229,7 +229,7 @@ async fn once_format_1_is_pruned_entries_go_on_from_the_segment_that_has_both() 
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_long_block_of_format_1_is_refilled_in_pieces_and_no_liar_widens_a_member() {
+async fn a_long_block_of_format_1_is_backfilled_in_pieces_and_no_liar_widens_a_member() {
     let mut past = Past::new(1 << 20);
     past.step(700, 200);
     let mut books = past.upgrade();

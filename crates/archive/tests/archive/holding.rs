@@ -48,7 +48,8 @@ async fn restart_on(rig: &mut Rig, disk: MemoryDisk) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_power_cut_at_any_step_of_a_refill_takes_back_nothing_that_is_claimed_before_or_after() {
+async fn a_power_cut_at_any_step_of_a_backfill_takes_back_nothing_that_is_claimed_before_or_after()
+{
     let (mut rig, rng) = (without_stores(4).run(1..2).await, &mut ChaCha8Rng::seed_from_u64(0));
     rig.disks[0].set_delay(|| sleep(STEP));
     rig.start(0).await;
@@ -146,7 +147,7 @@ async fn a_store_that_says_it_has_everything_and_has_nothing_is_filled_from_peer
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_store_that_hangs_holds_up_a_whole_refill_for_less_than_a_second() {
+async fn a_store_that_hangs_holds_up_a_whole_backfill_for_less_than_a_second() {
     let rig = Rig::new(40);
     rig.stores.iter().for_each(|store| store.read_ms.store(3_600_000, Relaxed));
     let mut rig = rig.run(1..REPLICAS).await;
@@ -200,7 +201,7 @@ async fn old_segments_that_no_peer_gives_do_not_keep_a_new_one_from_being_asked_
 
 /// Each step takes this disk 50 ms, and the peer gives a segment in 20 ms.
 #[tokio::test(start_paused = true)]
-async fn a_refill_does_not_pile_up_in_memory_while_the_disk_syncs() {
+async fn a_backfill_does_not_pile_up_in_memory_while_the_disk_syncs() {
     let mut rig = without_stores(200).run(1..2).await;
     rig.disks[1].set_delay(|| sleep(2 * STEP));
     rig.disks[0].set_delay(|| sleep(5 * STEP));

@@ -22,7 +22,7 @@ fn drop_if_over_a_frame(offer: &mut Offer) {
 /// Thirty cooperatives send fifteen payrolls each. Every payroll has one payee on the other shard,
 /// which pauses for a second and then votes on all.
 #[tokio::test(start_paused = true)]
-async fn payrolls_that_all_get_their_votes_in_one_block_can_be_refilled() {
+async fn payrolls_that_all_get_their_votes_in_one_block_can_be_backfilled() {
     let mut books = Books::among(64, 1 << 20);
     let staff = (0..998).map(|member| AccountId::new(2, member));
     let payees = Vec::from_iter(staff.chain([AccountId::new(1, 0)]));
@@ -32,13 +32,13 @@ async fn payrolls_that_all_get_their_votes_in_one_block_can_be_refilled() {
         let payrolls = Vec::from_iter((4..64).step_by(2).map(pay));
         books.block(SHARD.0, payrolls);
     }
-    assert_refilled(books).await;
+    assert_backfilled(books).await;
 }
 
 /// Each of 38 homes has 15 payrolls for this shard, with one more payee on a shard that pauses and then
 /// votes on all. A commit has a weight of one, so this shard takes them all in one block.
 #[tokio::test(start_paused = true)]
-async fn payrolls_whose_commits_all_reach_a_participant_in_one_block_can_be_refilled() {
+async fn payrolls_whose_commits_all_reach_a_participant_in_one_block_can_be_backfilled() {
     let mut books = Books::on(40, 200, 1 << 20);
     books.full_vote = true;
     let staff = (0..998).map(|member| AccountId::new(0, member));
@@ -50,10 +50,10 @@ async fn payrolls_whose_commits_all_reach_a_participant_in_one_block_can_be_refi
         books.block(SHARD.0, Vec::new());
     }
     (1..40).for_each(|shard| books.block(shard, Vec::new()));
-    assert_refilled(books).await;
+    assert_backfilled(books).await;
 }
 
-async fn assert_refilled(mut books: Books) {
+async fn assert_backfilled(mut books: Books) {
     (0..200).for_each(|_| books.step(0));
     let mut rig = Rig::of(books).run(1..2).await;
     rig.wires.lock().lies[1] = Some(drop_if_over_a_frame);

@@ -1,4 +1,4 @@
-//! A long block is refilled in pieces, of which liars can make no more than it has.
+//! A long block is backfilled in pieces, of which liars can make no more than it has.
 
 use std::cell::{Cell, RefCell};
 
@@ -31,7 +31,7 @@ fn books() -> Books {
 }
 
 /// Replica 0 has a new disk, replica 1 is the first that it asks, and replica 2 is correct.
-async fn assert_refilled_beside(lie: fn(&mut Offer)) {
+async fn assert_backfilled_beside(lie: fn(&mut Offer)) {
     let mut rig = Rig::of(books()).run(1..3).await;
     rig.wires.lock().lies[1] = Some(lie);
     rig.wires.lock().lies[2] = Some(|offer| match offer {
@@ -59,12 +59,12 @@ fn repeat(offer: &mut Offer, is_it: fn(&Piece) -> bool) {
 
 #[tokio::test(start_paused = true)]
 async fn a_liar_that_repeats_decisions_loses_its_turn() {
-    assert_refilled_beside(|offer| repeat(offer, |piece| !piece.decisions.is_empty())).await;
+    assert_backfilled_beside(|offer| repeat(offer, |piece| !piece.decisions.is_empty())).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn so_does_one_whose_extracts_have_no_end() {
-    assert_refilled_beside(|offer| {
+    assert_backfilled_beside(|offer| {
         if let Offer::Piece(Some(piece)) = offer
             && let Some(extract) = piece.extracts.first().cloned()
         {
@@ -79,7 +79,7 @@ async fn so_does_one_whose_extracts_have_no_end() {
 
 #[tokio::test(start_paused = true)]
 async fn so_does_one_that_changes_a_balance_in_the_last_piece() {
-    assert_refilled_beside(|offer| {
+    assert_backfilled_beside(|offer| {
         if let Offer::Piece(Some(piece)) = offer
             && let Some((extract, _)) = piece.extracts.last_mut()
         {
@@ -110,13 +110,13 @@ fn copies<T: Clone + BorshSerialize>(items: &[T]) -> Vec<T> {
 #[tokio::test(start_paused = true)]
 async fn so_does_one_that_sends_nothing_but_more_decisions() {
     let lie = |offer: &mut _| flood(offer, |first, next| next.decisions = copies(&first.decisions));
-    assert_refilled_beside(lie).await;
+    assert_backfilled_beside(lie).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn so_does_one_that_sends_nothing_but_more_requests() {
     let lie = |offer: &mut _| flood(offer, |first, next| next.requests = copies(&first.requests));
-    assert_refilled_beside(lie).await;
+    assert_backfilled_beside(lie).await;
 }
 
 #[tokio::test(start_paused = true)]
@@ -129,5 +129,5 @@ async fn so_does_one_that_sends_nothing_but_empty_frames() {
                 copies(&[KeptFrame { submitter, key_number: 0, start_by_ms: 0, items, signature }]);
         })
     };
-    assert_refilled_beside(lie).await;
+    assert_backfilled_beside(lie).await;
 }

@@ -11,6 +11,7 @@ use tallyport_archive::{
 use tallyport_protocol::{
     AccountId, CooperativeId, Receipt, RequestId, RequestKey, ShardProof,
     catalog::{FANOUT, Summary},
+    wire::{MAX_TRAIL, TrailRequest},
 };
 
 use crate::{
@@ -41,6 +42,45 @@ async fn each_reach_finds_what_the_last_left_unsearched() {
     }
     let others = RequestKey { submitter: CooperativeId(5), ..rig.key_in(2) };
     assert!(others != rig.key_in(2) && rig.look_up(0, others).await.absent == [others]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_trail_has_an_accounts_entries_from_memory_disk_and_store_within_its_bounds() {
+    let (mut books, cooperative) = (Books::new(1), CooperativeId(0));
+    for _ in 0..60 {
+        books.now_ms += 1_000;
+        let requests = [1, 2, 3]
+            .map(|it| books.transfer(books.now_ms, AccountId::new(0, it), &[AccountId::new(2, 1)]));
+        books.block(0, requests.into());
+    }
+    let count = books.ledgers[0].entry_count(cooperative).unwrap();
+    let rig = Rig::of(books).keeping(16 << 10).run(0..1).await;
+    let (history, mut all) = (rig.history(0), Vec::new());
+    while (all.len() as u64) < count {
+        let numbers = all.len() as u64 + 1..count + 1;
+        let read = history.entries(rig.catalog(), cooperative, numbers, Reach::Store).await;
+        let Entries::Proved(extracts) = read else { panic!("{read:?}") };
+        all.extend(extracts.iter().flat_map(|it| it.entries()));
+    }
+    all.retain(|it| it.account.member == 2);
+    all.reverse();
+    let trail = async |newest, after, most, reach| {
+        let request = TrailRequest { cooperative, newest, after, most };
+        let (proofs, mut number) = (history.trail(rig.catalog(), request, reach).await, newest);
+        Vec::from_iter(proofs.iter().map(|proof| {
+            proof.open(cooperative, number).inspect(|it| number = it.previous).unwrap()
+        }))
+    };
+    let newest = all[0].number;
+    assert_eq!(trail(newest, 0, u8::MAX, Reach::Store).await, all[..MAX_TRAIL]);
+    assert_eq!(trail(newest, 0, 3, Reach::Store).await, all[..3]);
+    assert_eq!(trail(newest, all[5].number, 9, Reach::Store).await, all[..5]);
+    let oldest = &all[all.len() - 5..];
+    assert_eq!(trail(oldest[0].number, 0, 9, Reach::Store).await, oldest);
+    assert!((1..MAX_TRAIL).contains(&trail(newest, 0, u8::MAX, Reach::Disk).await.len()));
+    for absent in [0, count + 1, u64::MAX] {
+        assert_eq!(trail(absent, 0, 9, Reach::Store).await, []);
+    }
 }
 
 #[tokio::test(start_paused = true)]

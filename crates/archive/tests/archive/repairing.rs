@@ -162,7 +162,7 @@ async fn a_segment_of_which_every_replica_has_only_a_fragment_is_put_together() 
 
 /// Otherwise replicas that lose their disks one after another would wear the copies down to none.
 #[tokio::test(start_paused = true)]
-async fn a_damaged_or_lost_disk_is_refilled_even_while_every_store_is_down() {
+async fn a_damaged_or_lost_disk_is_backfilled_even_while_every_store_is_down() {
     let rig = Rig::new(20);
     rig.stores.iter().for_each(|store| store.is_down.store(true, Relaxed));
     let mut rig = rig.run(0..REPLICAS).await;
@@ -178,7 +178,7 @@ async fn a_damaged_or_lost_disk_is_refilled_even_while_every_store_is_down() {
     rig.assert_whole(0).await;
 }
 
-/// Other leaders' blocks can take a replica beyond its limit, so even that is no bound on the refill.
+/// Other leaders' blocks can take a replica beyond its limit, so even that is no bound on the backfill.
 #[tokio::test(start_paused = true)]
 async fn disks_that_are_lost_in_turn_lose_nothing_however_much_waits_for_the_stores() {
     let mut rig = Rig::new(20);
@@ -225,7 +225,7 @@ async fn history_that_peers_have_archived_does_not_fill_the_room_of_a_replica_wi
 
 /// The store is down, so what the disk has lost can come only from peers.
 #[tokio::test(start_paused = true)]
-async fn a_corrupt_byte_in_any_file_costs_a_refill_and_never_a_wrong_answer() {
+async fn a_corrupt_byte_in_any_file_costs_a_backfill_and_never_a_wrong_answer() {
     let mut rig = Rig::new(4).run(1..3).await;
     for seed in 0..64 {
         let rng = &mut ChaCha8Rng::seed_from_u64(seed);
@@ -251,12 +251,12 @@ async fn a_corrupt_byte_in_any_file_costs_a_refill_and_never_a_wrong_answer() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_refill_ends_within_the_limit_and_with_the_newest_on_the_disk() {
+async fn a_backfill_ends_within_the_limit_and_with_the_newest_on_the_disk() {
     let mut rig = Rig::new(40).keeping(32 << 10).run(1..REPLICAS).await;
     rig.start(0).await;
     rig.record(0, 0..10);
     pass(30).await;
-    // The refill has synced the open segment, which its peers do only with a snapshot.
+    // The backfill has synced the open segment, which its peers do only with a snapshot.
     rig.history(0).sync().await;
     rig.history(1).sync().await;
     assert_eq!(rig.disks[0].files(), rig.disks[1].files());

@@ -9,7 +9,7 @@ use tallyport_store::MemoryDisk;
 use crate::rig::{Rig, Watched, pass};
 
 #[tokio::test(start_paused = true)]
-async fn a_new_store_has_the_open_segment_once_its_replica_is_refilled() {
+async fn a_new_store_has_the_open_segment_once_its_replica_is_backfilled() {
     let mut rig = Rig::new(2).run(1..2).await;
     assert!(!rig.catalog().summaries().next_back().unwrap().decisions.is_empty());
     rig.start(0).await;
@@ -65,7 +65,7 @@ async fn it_is_copied_although_an_older_segment_is_lost_for_good() {
     assert_eq!(rig.history(0).health().missing_segments, 1);
 }
 
-/// Silent peers keep the refill from the copy for longer than the next copy takes to be due.
+/// Silent peers keep the backfill from the copy for longer than the next copy takes to be due.
 #[tokio::test(start_paused = true)]
 async fn a_copy_is_written_over_only_once_it_has_been_restored() {
     let mut rig = Rig::new(2);

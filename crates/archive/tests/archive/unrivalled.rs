@@ -1,4 +1,4 @@
-//! A liar pads the proofs of a refill, and is the only one to answer, since the others need their stores.
+//! A liar pads the proofs of a backfill, and is the only one to answer, since the others need their stores.
 
 use std::sync::{OnceLock, atomic::Ordering::Relaxed};
 
@@ -26,7 +26,7 @@ fn pad(offer: &mut Offer) {
 }
 
 /// Replica 0 has a new disk and a new store. The stores of its correct peers ail for a minute.
-async fn refill_while(ail: fn(&Watched, bool)) {
+async fn backfill_while(ail: fn(&Watched, bool)) {
     let mut books = Books::new(4 << 10);
     books.fill(4, 4);
     (0..PADDING + 2).for_each(|_| books.step(0));
@@ -51,18 +51,18 @@ async fn refill_while(ail: fn(&Watched, bool)) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_liar_cannot_inflate_a_refill_while_the_stores_of_the_others_are_down() {
-    refill_while(|store, is_ailing| store.is_down.store(is_ailing, Relaxed)).await;
+async fn a_liar_cannot_inflate_a_backfill_while_the_stores_of_the_others_are_down() {
+    backfill_while(|store, is_ailing| store.is_down.store(is_ailing, Relaxed)).await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn nor_while_they_are_slow() {
-    refill_while(|store, is_ailing| store.read_ms.store(1_500 * u64::from(is_ailing), Relaxed))
+    backfill_while(|store, is_ailing| store.read_ms.store(1_500 * u64::from(is_ailing), Relaxed))
         .await;
 }
 
 #[tokio::test(start_paused = true)]
 async fn nor_while_they_hang() {
-    refill_while(|store, is_ailing| store.read_ms.store(30_000 * u64::from(is_ailing), Relaxed))
+    backfill_while(|store, is_ailing| store.read_ms.store(30_000 * u64::from(is_ailing), Relaxed))
         .await;
 }

@@ -11,14 +11,14 @@ use super::{Plan, Survival, timing};
 
 /// Refuses an amendment after which two replicas share an address, a shard survives less, or outcomes could be late.
 pub fn check_amendment(before: &Network, after: &Network) -> Result<()> {
-    let entries = || after.manifest().replicas.iter().chain(after.bylaws().nominees.values());
+    let entries = || after.manifest().replicas.iter().chain(after.bylaws().learners.values());
     for moved in entries().filter(|it| before.last_entry_of(&it.key) != Some(it)) {
-        // A nominee may take the place of a holder that is gone.
+        // A learner may take the place of a holder that is gone.
         if let Some(other) = entries().find(|it| it.address == moved.address && it.id != moved.id) {
             bail!("{} is the address of replica {}", moved.address, other.id);
         }
     }
-    for places in [|it: &Network| it.manifest().clone(), with_nominees_seated] {
+    for places in [|it: &Network| it.manifest().clone(), with_learners_seated] {
         let [was, is] = [before, after].map(|it| Plan::of(&places(it)).replicas);
         // An added shard is held against the whole network.
         for (was, is) in was.chunks(REPLICAS).chain(repeat(&was[..])).zip(is.chunks(REPLICAS)) {
@@ -43,10 +43,10 @@ pub fn check_amendment(before: &Network, after: &Network) -> Result<()> {
     Ok(())
 }
 
-fn with_nominees_seated(network: &Network) -> Manifest {
+fn with_learners_seated(network: &Network) -> Manifest {
     let mut manifest = network.manifest().clone();
     for holder in manifest.replicas.iter_mut() {
-        *holder = network.nominee(holder.id).unwrap_or(holder).clone();
+        *holder = network.learner(holder.id).unwrap_or(holder).clone();
     }
     manifest
 }

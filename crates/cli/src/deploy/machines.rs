@@ -8,6 +8,7 @@ use icu_normalizer::ComposingNormalizerBorrowed;
 use super::placement::is_canonical;
 use crate::spreadsheet::{self, Checked, Fault, Flags, Layout, Reading};
 
+/// A longer list of machines is refused.
 const MAX_BYTES: u64 = 16 << 20;
 
 const LAYOUT: Layout = Layout {

@@ -118,13 +118,13 @@ impl Supervisor {
     }
 
     /// Has it started soon. If one has just ended in its seat, that is reported first.
-    fn take_on(&mut self, nominee: ReplicaId) {
-        if let Entry::Vacant(start) = self.starts.entry(nominee) {
+    fn take_on(&mut self, learner: ReplicaId) {
+        if let Entry::Vacant(start) = self.starts.entry(learner) {
             start.insert((Instant::now(), Duration::ZERO));
-            self.renewals.push(Renewal::start(vec![self.local.folder().replica_path(nominee)]));
-            self.local.rotate_log_of(nominee);
+            self.renewals.push(Renewal::start(vec![self.local.folder().replica_path(learner)]));
+            self.local.rotate_log_of(learner);
         }
-        self.due.insert(nominee, Instant::now());
+        self.due.insert(learner, Instant::now());
     }
 
     /// Whether a replica has been destroyed or moved, or its disk is away. Those look alike.
@@ -148,17 +148,17 @@ impl Supervisor {
     }
 }
 
-/// Waits for replicas whose folders are here: those of an added shard, or a nominee that neither runs nor is `due`.
+/// Waits for replicas whose folders are here: those of an added shard, or a learner that neither runs nor is `due`.
 /// Any other new folder may be only half made, or half moved.
 async fn newcomers(local: &LocalNetwork, due: &BTreeMap<ReplicaId, Instant>) -> Vec<ReplicaId> {
     let folder = local.folder();
-    let is_nominee = |&id: &ReplicaId| {
-        folder.network().nominee(id).is_some_and(|it| Some(it) == folder.entry_of_held(id))
+    let is_learner = |&id: &ReplicaId| {
+        folder.network().learner(id).is_some_and(|it| Some(it) == folder.entry_of_held(id))
     };
     loop {
         let is_idle = |id: &ReplicaId| !due.contains_key(id) && local.pid(*id).is_none();
         let mut new = local.take_added().unwrap_or_default();
-        new.extend(folder.held().into_iter().filter(is_idle).find(is_nominee));
+        new.extend(folder.held().into_iter().filter(is_idle).find(is_learner));
         if !new.is_empty() {
             return new;
         }

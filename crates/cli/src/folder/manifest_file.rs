@@ -14,6 +14,7 @@ use tallyport_protocol::Network;
 use super::MANIFEST;
 use crate::durable::{Draft, lock_within};
 
+/// How long a command waits for another that writes the manifest, before it says that the file is locked.
 const LOCK_PATIENCE: Duration = Duration::from_secs(10);
 
 /// Gives a folder the manifest that `choose` makes of the one on file, if that is sound. It keeps all the

@@ -52,7 +52,7 @@ impl NetworkFolder {
         FolderLock::acquire(&self.path).is_err()
     }
 
-    /// The entry of the replica whose folder is here under this name. It may be a nominee.
+    /// The entry of the replica whose folder is here under this name. It may be a learner.
     pub fn entry_of_held(&self, id: ReplicaId) -> Option<&Replica> {
         self.network.last_entry_of(&public_key(&self.replica_path(id))?)
     }

@@ -13,6 +13,7 @@ use std::{
     time::Duration,
 };
 
+/// The size at which a log is rotated, and the most that is kept of its older lines.
 const LOG_BYTES: u64 = 2 << 20;
 
 /// How often the logs are measured.

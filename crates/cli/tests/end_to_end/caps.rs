@@ -8,7 +8,7 @@ use tallyport_client::{Client, Config, Error, unix_ms};
 use tallyport_net::{Event, Links, Peer, tcp};
 use tallyport_protocol::{
     AccountId, CooperativeId, ShardId, encode,
-    wire::{ToClient, ToReplica},
+    wire::{ToClient, ToReplica, TrailRequest},
 };
 
 use crate::{
@@ -117,6 +117,40 @@ fn an_agent_with_only_its_key_settles_once_and_lowers_a_cap_through_a_move_and_a
     scratch.run("amend limits 1").exits(2);
 }
 
+#[test]
+fn the_largest_amount_is_no_cap_and_takes_no_figure_beyond_what_json_can_have() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --gateways 1"));
+    let (own, most) = (Caller::spending(&scratch, 1), (1_i64 << 53) - 1);
+    insist(&scratch, "caps lower 1 --net-debit-cap 5.00", 0);
+    pay(&own, "paid", "1:1", "2:1", 100).is(200);
+    for (number, way, sign) in [(1, "out", 1), (2, "in", 0), (3, "in", -1)] {
+        let settle = format!("caps settle 1 --number {number} --paid-{way} 90071992547409.91");
+        let shown = insist(&scratch, &settle, 0);
+        if sign == 0 {
+            insist(&scratch, "transfer --timeout 120 --from 2:1=3.00 --to 1:1=3.00", 0);
+            continue;
+        }
+        let mut served = Value::Null;
+        eventually("the gateway answers", || {
+            let reply = own.get("/v1/caps");
+            (reply.status == 200).then(|| served = reply.is(200)).is_some()
+        });
+        let headroom = if sign == 1 { 400 - most } else { most };
+        for it in [shown, served] {
+            let figures = ["net_debit", "headroom", "settled"].map(|name| it[name].clone());
+            assert_eq!(figures, [sign * most, headroom, -sign * most]);
+        }
+    }
+    for command in ["caps lower 1", "amend limits 1"] {
+        for flag in ["--net-debit-cap", "--max-payment"] {
+            scratch.run(&format!("{command} {flag} 90071992547409.91")).exits(2).says("`none`");
+        }
+    }
+    let set = insist(&scratch, "caps lower 1 --net-debit-cap 90071992547409.90", 0);
+    assert_eq!(set["net_debit_cap"], most - 1);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_replica_shows_the_agent_no_account_and_a_cooperative_no_other_position() {
     let scratch = Scratch::new();
@@ -129,9 +163,15 @@ async fn a_replica_shows_the_agent_no_account_and_a_cooperative_no_other_positio
     let of =
         |id| tcp::client(network.clone(), &folder.credentials_of([CooperativeId(id)]).unwrap());
     let own_account = ToReplica::Read { serial, account: AccountId::new(2, 0), min_height };
-    for ((links, mut events), allowed, forbidden) in
-        [(tcp::agent(network.clone(), &key), &position, &account), (of(2), &own_account, &position)]
-    {
+    let [trail, own_trail] = [whose, CooperativeId(2)].map(|cooperative| {
+        ToReplica::Trail(serial, TrailRequest { cooperative, newest: 1, after: 0, most: 1 })
+    });
+    for ((links, mut events), allowed, forbidden) in [
+        (tcp::agent(network.clone(), &key), &position, &account),
+        (tcp::agent(network.clone(), &key), &position, &trail),
+        (of(2), &own_account, &position),
+        (of(2), &own_trail, &trail),
+    ] {
         let mut is_answered = async |question: &ToReplica| loop {
             links.send(Peer::Replica(ShardId(0).replica(0)), encode(question).into());
             while let Some(event) = events.recv().await {

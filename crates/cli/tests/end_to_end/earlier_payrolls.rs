@@ -142,7 +142,7 @@ fn note_a_payroll(folder: &NetworkFolder, key: &str, number: u16) {
     let (submitter, now_ms) = (CooperativeId(1), unix_ms());
     let id = Name::of(key.as_ref()).note(*periods(now_ms, now_ms).start(), number);
     let body = Transfer::redemption(Leg { account: AccountId::new(1, 0), amount: Amount(1) });
-    let note = Request::new(submitter, id, 0, Action::Transfer(body)).withdrawal();
+    let note = Request::new(submitter, id, 0, Action::Transfer(body)).cancellation();
     let credentials = folder.credentials_of([submitter]).unwrap();
     tokio::runtime::Runtime::new().unwrap().block_on(async {
         let client = Client::connect(Arc::clone(folder.network()), credentials, Config::default());

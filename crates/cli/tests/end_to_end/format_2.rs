@@ -76,6 +76,15 @@ fn assert_whole(scratch: &Scratch, expected: &Value, clock: &str) {
 }
 
 #[test]
+fn an_upgraded_gateway_says_why_it_fills_its_cache_again() {
+    let scratch = Scratch::new();
+    unpack(&scratch);
+    let _gateway = Process::start_after(&scratch, "--as 1", "exec 2>gateway.log");
+    let log = fs::read_to_string(scratch.path("gateway.log")).unwrap();
+    assert!(log.contains("entries has the format of another release"), "{log}");
+}
+
+#[test]
 fn a_network_of_format_2_opens_whole_and_is_whole_after_the_switch() {
     let scratch = Scratch::new();
     let expected = unpack(&scratch);

@@ -117,7 +117,7 @@ fn a_console_goes_on_without_a_key_that_was_replaced_elsewhere_and_takes_up_the_
 }
 
 #[test]
-fn a_supervisor_that_runs_starts_a_new_nominee() {
+fn a_supervisor_that_runs_starts_a_new_learner() {
     let scratch = Scratch::new();
     let (_dev, port) = (scratch.dev(TWO_SHARDS), Ports::reserve(1).unwrap());
     scratch.replicas().kill(ShardId(0).replica(0)).unwrap();
@@ -129,7 +129,7 @@ fn a_supervisor_that_runs_starts_a_new_nominee() {
     let (key, port) = (made["key"].as_str().unwrap(), port.first());
     scratch.json(&format!("amend nominate 1-0 --key {key} --address 127.0.0.1:{port}"), 0);
     scratch.shell("cp tallyport-dev/network.toml machine").exits(0);
-    eventually("the nominee listens", || listens(port));
+    eventually("the learner listens", || listens(port));
 }
 
 #[test]

@@ -2,11 +2,34 @@
 
 use std::{fs, process::Command};
 
+use pulldown_cmark::{Event, Options, Parser, Tag};
 use rustix::process::{Pid, Signal, kill_process};
 
 use crate::harness::{BINARY, OPENING, Scratch, TWO_SHARDS, eventually};
 
 const SCRIPT: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/package");
+
+#[test]
+fn every_link_in_the_packaged_manual_leads_to_a_packaged_file() {
+    let scratch = Scratch::new();
+    scratch.shell(&format!("dpkg-deb --extract \"$('{SCRIPT}' '{BINARY}' out)\" root")).exits(0);
+    let (mut links, mut broken) = (0, Vec::new());
+    for page in scratch.shell("find root -name '*.md'").exits(0).stdout.lines() {
+        let page = scratch.path(page);
+        for event in Parser::new_ext(&fs::read_to_string(&page).unwrap(), Options::ENABLE_TABLES) {
+            let Event::Start(Tag::Link { dest_url, .. }) = event else { continue };
+            let file = dest_url.split('#').next().unwrap();
+            if !file.is_empty() && !file.contains(':') {
+                links += 1;
+                if !page.with_file_name(file).exists() {
+                    broken.push(format!("{}: {dest_url}", page.display()));
+                }
+            }
+        }
+    }
+    assert!(links > 100, "only {links} links are left");
+    assert!(broken.is_empty(), "{broken:#?}");
+}
 
 #[test]
 fn the_package_runs_a_network_and_a_payment_and_its_units_start_their_services() {

@@ -141,10 +141,10 @@ fn the_runbook_replaces_a_replica_that_was_caught_lying() {
     )
     .unwrap();
 
-    let steps = RUNBOOK.split_once("## A lying replica").unwrap().1;
+    let steps = RUNBOOK.split_once("## A Byzantine replica").unwrap().1;
     let steps =
         steps.split_once("## Adding a shard").unwrap().0.replace("new.example.org", NEW_HOST);
-    let (nomination, seating) = steps.split_once("Then the council *seats* it").unwrap();
+    let (nomination, seating) = steps.split_once("Then the council gives the learner").unwrap();
     deployment.follow(nomination);
     deployment.on(NEW_HOST, "tallyport deploy restart --dir $HOST").exits(0).says("runs again");
     // That empties the supervisor's log, which must show no other restart.
@@ -189,7 +189,7 @@ fn an_address_the_timing_and_the_rules_change_within_their_bounds() {
         ("timing --leader-timeout-ms 1900".to_owned(), "change leader_timeout_ms"),
         ("replace-replica 0-1 0-2".to_owned(), "one seat at a time"),
         ("replace-replica 3-1".to_owned(), "3-1"),
-        ("seat 0-1".to_owned(), "nominee"),
+        ("seat 0-1".to_owned(), "learner"),
         (format!("address 0-1 --address {}", taken.address), "is the address of replica 0-0"),
         (format!("nominate 0-1 --address 127.0.0.1:1 --key {}", taken.key), "is refused"),
     ] {

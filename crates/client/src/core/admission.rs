@@ -1,7 +1,7 @@
 //! Which requests are sent at once, which wait, and which are refused.
 //!
 //! A call needs a place in its cooperative's [quota](super::quota). It then waits in the [backlog](super::backlog) for room in the
-//! [windows](super::window), which it usually finds at once. A withdrawal, or a request that may have been sent, is never held back.
+//! [windows](super::window), which it usually finds at once. A cancellation, or a request that may have been sent, is never held back.
 
 use std::{mem, time::Duration};
 
@@ -13,7 +13,7 @@ use super::{
     Core,
     attempt::Entrant,
     backlog::{Exit, Taken},
-    courier::Courier,
+    batcher::Batcher,
     proofs::Proofs,
     wait::{Call, Reply, Wait},
     waits::Sender,
@@ -78,7 +78,7 @@ impl Core {
         let backlog = self.backlogs.get(&key.submitter);
         let Sender { quota, windows } = self.waits.sender(key.submitter);
         let was_sent = quota.may_have_sent(key.id);
-        let is_exempt = signed.request.is_withdrawal()
+        let is_exempt = signed.request.is_cancellation()
             || (!is_admitted && (was_sent || backlog.is_some_and(|it| it.has(key.id))));
         let is_next = backlog.is_none()
             && ways(abroad).all(|way| windows.has_room(now, way, submission.weight()));
@@ -141,7 +141,7 @@ impl Core {
         self.backlogs = backlogs;
     }
 
-    /// Begins the wait for a request's decision, and gives it to the courier. It has `waited` for so much of its patience.
+    /// Begins the wait for a request's decision, and gives it to the batcher. It has `waited` for so much of its patience.
     fn send(&mut self, now: Moment, taken: Taken, waited: Duration, takes_room: bool) {
         let Taken { submission, is_repeat, at, .. } = taken;
         let (key, weight) = (submission.key(), submission.weight());
@@ -162,8 +162,8 @@ impl Core {
         let patience = self.deadline.saturating_sub(now - at);
         let wait = Wait::begin(now, (call, key, home), proofs, reply, patience, &mut self.routes);
         let (place, id) = (wait.place(home), self.waits.add(wait, flight));
-        let courier = self.couriers.entry(home).or_insert_with(|| Courier::new(home));
+        let batcher = self.batchers.entry(home).or_insert_with(|| Batcher::new(home));
         let submitted = self.routes.progress(home).running_time(now).saturating_sub(waited);
-        courier.take(now, Entrant { id, place, signed, submitted });
+        batcher.take(now, Entrant { id, place, signed, submitted });
     }
 }

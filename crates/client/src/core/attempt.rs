@@ -8,14 +8,14 @@ use super::{progress::Place, signer::Signer, wait::WaitId};
 use crate::clock::Moment;
 
 /// For how long a request is given new attempts, in its home's [running time](super::progress::Progress::running_time).
-/// That leaves half of the promised 10 s for its withdrawal, or for the votes and credits of one that starts at the last moment.
+/// That leaves half of the promised 10 s for its cancellation, or for the votes and credits of one that starts at the last moment.
 pub const PATIENCE: Duration = Duration::from_secs(5);
 
 /// A new attempt takes new room in the replicas' queues, so it must move the deadline by this much.
 const LEAST_RENEWAL_MS: u64 = 1_500;
 
-/// A withdrawal is wanted however late, so its frame lives long and needs few copies. It leaves room for an error in home's clock.
-const WITHDRAW_WITHIN_MS: u64 = Frame::MAX_LEAD_MS - Frame::START_WITHIN_MS;
+/// A cancellation is wanted however late, so its frame lives long and needs few copies. It leaves room for an error in home's clock.
+const CANCEL_WITHIN_MS: u64 = Frame::MAX_LEAD_MS - Frame::START_WITHIN_MS;
 
 /// A request that has yet to be put in a frame.
 pub struct Entrant {
@@ -33,11 +33,11 @@ pub struct Attempt {
     calls: Vec<WaitId>,
     /// The last of their places, unless they are repeats.
     pub place: Option<Place>,
-    pub are_withdrawals: bool,
+    pub are_cancellations: bool,
     pub signed_at: Moment,
     /// The latest deadline that these calls have had.
     pub until_ms: u64,
-    /// Home's running time at which their patience ends. That of withdrawals never does.
+    /// Home's running time at which their patience ends. That of cancellations never does.
     pub ends: Duration,
 }
 
@@ -51,12 +51,12 @@ impl Attempt {
         signer: &mut Signer,
     ) -> Vec<Self> {
         let kind = |it: &Entrant| {
-            (it.id.0.submitter, it.signed.request.is_withdrawal(), it.place.is_some())
+            (it.id.0.submitter, it.signed.request.is_cancellation(), it.place.is_some())
         };
         entrants.sort_by_cached_key(kind);
         let (mut entrants, mut attempts) = (entrants.into_iter().peekable(), Vec::new());
-        while let Some(first @ (_, are_withdrawals, _)) = entrants.peek().map(kind) {
-            let timed = entrants.peek().filter(|_| !are_withdrawals);
+        while let Some(first @ (_, are_cancellations, _)) = entrants.peek().map(kind) {
+            let timed = entrants.peek().filter(|_| !are_cancellations);
             let ends = timed.map_or(Duration::MAX, |it| it.submitted + PATIENCE);
             let (mut calls, mut requests, mut place, mut weight) =
                 (Vec::new(), Vec::new(), None, 0);
@@ -74,7 +74,7 @@ impl Attempt {
                 frame,
                 calls,
                 place,
-                are_withdrawals,
+                are_cancellations,
                 signed_at: now,
                 until_ms,
                 ends,
@@ -130,7 +130,7 @@ impl Attempt {
         let left_ms = self.ends.saturating_sub(running).min(PATIENCE).as_millis() as u64;
         let last_ms = self.until_ms.max(elapsed_ms + left_ms);
         let start_by_ms = last_ms.min(elapsed_ms + Frame::START_WITHIN_MS);
-        let lasts = self.are_withdrawals
+        let lasts = self.are_cancellations
             && (start_by_ms..elapsed_ms + Frame::MAX_LEAD_MS).contains(&self.frame.start_by_ms);
         if lasts || start_by_ms.abs_diff(self.frame.start_by_ms) < LEAST_RENEWAL_MS {
             return false;
@@ -140,21 +140,15 @@ impl Attempt {
         true
     }
 
-    /// Puts their withdrawals in place of the requests that are left. Home decides whichever it starts first.
-    pub fn withdraw(
-        &mut self,
-        now: Moment,
-        elapsed_ms: u64,
-        network: &Network,
-        signer: &mut Signer,
-    ) {
+    /// Puts their cancellations in place of the requests that are left. Home decides whichever it starts first.
+    pub fn cancel(&mut self, now: Moment, elapsed_ms: u64, network: &Network, signer: &mut Signer) {
         for item in &mut self.frame.items {
             if let Item::Whole(signed) = item {
-                *signed = signed.request.clone().withdrawal().into();
+                *signed = signed.request.clone().cancellation().into();
             }
         }
-        (self.are_withdrawals, self.ends) = (true, Duration::MAX);
-        (self.signed_at, self.until_ms) = (now, elapsed_ms + WITHDRAW_WITHIN_MS);
+        (self.are_cancellations, self.ends) = (true, Duration::MAX);
+        (self.signed_at, self.until_ms) = (now, elapsed_ms + CANCEL_WITHIN_MS);
         self.sign(self.until_ms, network, signer);
     }
 

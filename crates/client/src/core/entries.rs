@@ -2,9 +2,10 @@
 
 use std::{ops::Range, time::Duration};
 
+use rand::{SeedableRng, rngs::StdRng};
 use tallyport_protocol::{
-    Departure, Entry, ExtractProof, ReplicaId, Series,
-    wire::{ENTRIES_WAIT, EntriesRequest, Excerpt, MAX_EXTRACTS, Serial},
+    Departure, Entry, EntryProof, ExtractProof, ReplicaId, Series,
+    wire::{ENTRIES_WAIT, EntriesRequest, Excerpt, MAX_EXTRACTS, Serial, TrailRequest},
 };
 use tokio::sync::oneshot;
 
@@ -31,6 +32,29 @@ impl Core {
             self.ask(now, Question::Entries { replica, request, reply }, deadline);
         }
         answer
+    }
+
+    /// **The answer has not been checked,** since payments wait while the core works. It comes with the randomness for that.
+    pub fn trail(
+        &mut self,
+        now: Moment,
+        replica: ReplicaId,
+        request: TrailRequest,
+        deadline: Moment,
+    ) -> (Answer<Vec<EntryProof>>, StdRng) {
+        let (reply, answer) = oneshot::channel();
+        if !self.routes.is_shunned(now, replica) {
+            self.ask(now, Question::Trail { replica, request, reply }, deadline);
+        }
+        (answer, StdRng::from_rng(&mut self.rng))
+    }
+
+    pub(super) fn on_trail(&mut self, from: ReplicaId, serial: Serial, proofs: Vec<EntryProof>) {
+        if let Some(Question::Trail { .. }) = self.questions.awaiting(serial, from)
+            && let Some(Question::Trail { reply, .. }) = self.questions.close(serial)
+        {
+            let _ = reply.send(proofs);
+        }
     }
 
     pub(super) fn on_entries(

@@ -20,6 +20,7 @@ use tallyport_protocol::{FAULTS, Finality, Header, REPLICAS, ReplicaId};
 
 use crate::clock::Moment;
 
+/// How long a shorter proof is waited for, before a long one is taken from a single replica.
 const PATIENCE: Duration = Duration::from_secs(2);
 
 /// Liars alone can fill only the first, which leaves room for the true proofs.

@@ -16,7 +16,7 @@ use tallyport_protocol::{
 };
 use tokio::sync::oneshot;
 
-use super::{Answer, Core, STATUS_PATIENCE, courier::Courier, questions::Question};
+use super::{Answer, Core, STATUS_PATIENCE, batcher::Batcher, questions::Question};
 use crate::clock::Moment;
 
 impl Core {
@@ -40,9 +40,9 @@ impl Core {
         let places = self.waits.follow_moves(now, &moved, &mut self.routes);
 
         let mut arrivals = BTreeMap::<ShardId, Vec<_>>::new();
-        for (&from, courier) in &mut self.couriers {
+        for (&from, batcher) in &mut self.batchers {
             let ran = self.routes.progress(from).running_time(now);
-            for mut entrant in courier.hand_over(|it| moved.contains(&it)) {
+            for mut entrant in batcher.hand_over(|it| moved.contains(&it)) {
                 let home = network.shard_of(entrant.id.0.submitter).expect("it has moved");
                 // It has used up as much of its patience by the new home's clock.
                 let waited = ran.saturating_sub(entrant.submitted);
@@ -53,9 +53,9 @@ impl Core {
             }
         }
         for (home, mut entrants) in arrivals {
-            let courier = self.couriers.entry(home).or_insert_with(|| Courier::new(home));
+            let batcher = self.batchers.entry(home).or_insert_with(|| Batcher::new(home));
             entrants.sort_by_key(|it| (it.place, it.submitted));
-            entrants.into_iter().for_each(|it| courier.take(now, it));
+            entrants.into_iter().for_each(|it| batcher.take(now, it));
         }
     }
 

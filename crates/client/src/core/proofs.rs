@@ -123,7 +123,7 @@ impl Proofs {
         if is_homes {
             (self.home, self.is_of_former_home) =
                 (shard, network.has_moved_since(self.submitter, epoch));
-            self.accept_withdrawal(network);
+            self.accept_cancellation(network);
             self.follow_home(network);
         }
     }
@@ -140,17 +140,17 @@ impl Proofs {
         !self.lacks_body()
     }
 
-    /// Takes the body's withdrawal for the body, if that is what home has decided. Any client may have sent it.
-    fn accept_withdrawal(&mut self, network: &Network) {
+    /// Takes the body's cancellation for the body, if that is what home has decided. Any client may have sent it.
+    fn accept_cancellation(&mut self, network: &Network) {
         if let Some((decision, (request, digest))) = self.home_decision().zip(self.body.as_ref())
             && *digest != decision.request
-            && let Some(withdrawal) =
-                [Request::withdrawal, Request::withdrawal_for_want_of_signatures]
-                    .map(|withdraw| withdraw(request.clone()))
+            && let Some(cancellation) =
+                [Request::cancellation, Request::cancellation_for_want_of_signatures]
+                    .map(|cancel| cancel(request.clone()))
                     .into_iter()
-                    .find(|it| it.is_withdrawal() && it.digest(network) == decision.request)
+                    .find(|it| it.is_cancellation() && it.digest(network) == decision.request)
         {
-            self.body = Some((withdrawal, decision.request));
+            self.body = Some((cancellation, decision.request));
         }
     }
 

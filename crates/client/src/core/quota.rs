@@ -14,7 +14,7 @@ const SHARE: usize = 3;
 /// How many of the newest ids sent are remembered. Any older id may have been sent.
 const REMEMBERED_IDS: usize = 4_096;
 
-/// The room beyond the quota, for repeats and withdrawals.
+/// The room beyond the quota, for repeats and cancellations.
 const SPARE: usize = 4_096;
 
 pub struct Quota {

@@ -15,7 +15,7 @@ use tallyport_protocol::{
     wire::{Serial, WARY_FOR},
 };
 
-use super::soundings;
+use super::clock_offsets;
 use crate::clock::Moment;
 
 /// A new relay keeps its place this long, in which its predecessor's proofs are still arriving.
@@ -84,7 +84,7 @@ impl Relay {
             return false;
         };
         let record = &mut self.records[usize::from(replica.index)];
-        let is_relapse = now < record.barred_until + soundings::PERIOD * 4;
+        let is_relapse = now < record.barred_until + clock_offsets::PERIOD * 4;
         let bar = if is_relapse { record.last_bar * 2 } else { Duration::ZERO };
         record.last_bar = bar.clamp(SHORTEST_BAR, LONGEST_BAR);
         record.barred_until = now + record.last_bar;

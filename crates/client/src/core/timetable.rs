@@ -1,6 +1,6 @@
 //! Who leads a shard's coming blocks, and when a frame must leave to make each.
 //!
-//! A leader proposes at a slot of the [timetable](leaders) by its own clock. A [sounding](super::soundings)
+//! A leader proposes at a slot of the [timetable](leaders) by its own clock. A [clock offset](super::clock_offsets)
 //! covers both its distance and that clock's error. It counts only as far as half an interval from the
 //! median, so a liar can move the departure for its own turn, and no other.
 
@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use tallyport_protocol::{Header, REPLICAS, ReplicaId, Timing, leaders};
 
-use super::soundings::Soundings;
+use super::clock_offsets::ClockOffsets;
 use crate::clock::Moment;
 
 /// The last chance to make one block.
@@ -34,13 +34,13 @@ pub fn is_steady(tip: &Header, timing: &Timing) -> bool {
 pub fn slots(
     now: Moment,
     tip: &Header,
-    soundings: &Soundings,
+    clock_offsets: &ClockOffsets,
     timing: &Timing,
 ) -> Option<Vec<Slot>> {
     if timing.send_ahead_ms == 0 || !is_steady(tip, timing) {
         return None;
     }
-    let median_ms = soundings.median_date_offset_ms()?;
+    let median_ms = clock_offsets.median_date_offset_ms()?;
     let (now_ms, leeway_ms) = (now.as_millis() as i64, i64::from(timing.block_interval_ms / 2));
     let arrival_ms = u64::try_from(now_ms + median_ms - leeway_ms).ok()?;
     // A header from the future is a liar's.
@@ -51,7 +51,7 @@ pub fn slots(
         Duration::from_millis(timing.news_delay_ms() + u64::from(timing.block_interval_ms / 3));
     let turns = leaders::turns(tip, timing, arrival_ms).take(REPLICAS);
     let slots = turns.filter_map(|leaders::Turn { leader, due_ms }| {
-        let offset_ms = soundings.date_offset_ms(leader).unwrap_or(median_ms);
+        let offset_ms = clock_offsets.date_offset_ms(leader).unwrap_or(median_ms);
         let offset_ms = offset_ms.clamp(median_ms - leeway_ms, median_ms + leeway_ms);
         let latest = Duration::from_millis(due_ms.checked_add_signed(-offset_ms)?);
         let leave_at = latest.saturating_sub(Duration::from_millis(timing.send_ahead_ms.into()));

@@ -1,7 +1,7 @@
 //! One call's wait for its [proofs](super::proofs): whom it asks for those that are overdue, and when.
 //!
 //! Decisions come unasked, from the followed replicas of home, of which the [relay](super::relay) brings the other shards'. Until
-//! home has decided a submission, the [courier](super::courier) does the asking. Otherwise one more replica
+//! home has decided a submission, the [batcher](super::batcher) does the asking. Otherwise one more replica
 //! is asked, then f at a time at growing intervals, as far as the shard's [progress](super::progress) allows.
 //! The other shards' turn comes after home's, since until home commits they have nothing to say.
 //!

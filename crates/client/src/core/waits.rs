@@ -55,7 +55,7 @@ pub struct Sender {
 
 struct Slot {
     wait: Box<Wait>,
-    /// The courier asks this of whole frames, again and again, and each wait is a cache miss.
+    /// The batcher asks this of whole frames, again and again, and each wait is a cache miss.
     needs_home: bool,
     /// Until home has decided it, if it takes room in the window.
     flight: Option<Flight>,

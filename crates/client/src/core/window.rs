@@ -90,7 +90,7 @@ struct Window {
 }
 
 /// The least delay in each of the last two periods. Home decides a local request as it starts it, so that shows no path, and
-/// neither does a withdrawn one. Both count as zero.
+/// neither does a cancelled one. Both count as zero.
 #[derive(Default)]
 struct Path {
     least: [Duration; 2],

@@ -4,7 +4,7 @@
 //! If it is not at hand, there are two ways to it:
 //!
 //! - **Back** along the links, from the account's nearest entry that is at hand, or from its latest.
-//!   That takes one small read for each entry that the account has had since.
+//!   That takes a certificate for each entry that the account has had since, and one [question](super::trails) for 32 of them.
 //! - **Forward** through the cooperative's entries. That takes one large read for every thousand or so.
 //!
 //! Going back suits a quiet account, and going forward an old stretch of a busy one. Nothing says
@@ -16,7 +16,7 @@
 
 use std::time::Duration;
 
-use tallyport_protocol::Entry;
+use tallyport_protocol::{Entry, wire::MAX_TRAIL};
 
 use super::{
     Step,
@@ -24,14 +24,17 @@ use super::{
 };
 use crate::Error;
 
-/// How many links are followed for each read forward, which costs about as much as they do.
+/// How many trails of a quiet account are asked for before each read forward.
+const TRAILS_PER_TURN: usize = 4;
+
+/// If no trail is to be had, so many links are followed one by one for each read forward, which costs about as much as they do.
 const LINKS_PER_TURN: usize = 32;
 
 /// At a distance a small read takes as long as a large one, so the links' turn also ends after this long.
 const LINKS_TIME: Duration = Duration::from_millis(250);
 
 /// An account is busy where it has an entry for every so many of its cooperative's, and for every so many
-/// of their blocks. Following a link costs a round trip, a certificate and a whole extract.
+/// of their blocks. Following a link costs a certificate, and a replica the work of a whole extract.
 const BUSY_ENTRIES: usize = 256;
 const BUSY_BLOCKS: usize = 16;
 
@@ -91,20 +94,13 @@ impl Trail {
         if self.is_busy == Some(true) {
             return self.go_forward(sources, after, until).await;
         }
-        let turn_ends = sources.now() + LINKS_TIME;
-        for _ in 0..LINKS_PER_TURN {
-            let entry = sources.entry(missing).await?;
-            if entry.previous <= after {
-                let reached = until.min(entry.number);
-                step.entries.extend((entry.number <= until).then_some(entry));
-                return Ok(Step { reached, ..step });
-            }
-            missing = entry.previous;
-            if sources.now() >= turn_ends {
-                break;
-            }
+        let entry = go_back(sources, missing, after).await?;
+        if entry.previous > after {
+            return self.go_forward(sources, after, until).await;
         }
-        self.go_forward(sources, after, until).await
+        let reached = until.min(entry.number);
+        step.entries.extend((entry.number <= until).then_some(entry));
+        Ok(Step { reached, ..step })
     }
 
     async fn go_forward(
@@ -136,5 +132,31 @@ impl Trail {
         // The page may have no room for them all.
         sources.keep(&entries);
         Ok(Step { entries, reached })
+    }
+}
+
+/// The links' turn, from entry `missing` back towards a cursor. Returns the oldest entry that it has come to.
+async fn go_back(
+    sources: &Sources<impl Copies>,
+    mut missing: u64,
+    after: u64,
+) -> Result<Entry, Error> {
+    let mut trails = 0;
+    while let Some(entry) = sources.trail(missing, after, MAX_TRAIL).await {
+        trails += 1;
+        let is_slow_going = missing - entry.previous < (MAX_TRAIL * BUSY_ENTRIES) as u64;
+        if entry.previous <= after || is_slow_going || trails == TRAILS_PER_TURN {
+            return Ok(entry);
+        }
+        missing = entry.previous;
+    }
+    let (turn_ends, mut links) = (sources.now() + LINKS_TIME, 0);
+    loop {
+        let entry = sources.entry(missing).await?;
+        links += 1;
+        if entry.previous <= after || links == LINKS_PER_TURN || sources.now() >= turn_ends {
+            return Ok(entry);
+        }
+        missing = entry.previous;
     }
 }

@@ -4,6 +4,8 @@
 
 use std::ops::Range;
 
+use tallyport_protocol::wire::MAX_TRAIL;
+
 use super::{Copies, Statements, Step, Walk, sources::RUN_ENTRIES};
 use crate::Error;
 
@@ -11,12 +13,14 @@ use crate::Error;
 pub(super) struct Link {
     member: u64,
     number: u64,
+    /// How many more links are followed one by one, since no trail was to be had.
+    singly: usize,
 }
 
 impl Link {
     /// `last` is the number of the member's latest entry.
     pub fn new(member: u64, last: u64) -> Self {
-        Self { member, number: last }
+        Self { member, number: last, singly: 0 }
     }
 }
 
@@ -39,8 +43,13 @@ impl<C: Copies> Statements<C> {
         }
     }
 
-    /// An account's last entry between two cursors, if it has one.
-    pub(super) async fn follow(&self, link: &mut Link, cursors: Range<u64>) -> Result<Step, Error> {
+    /// An account's last entry between two cursors, if it has one. It fetches up to `room` entries for the next steps.
+    pub(super) async fn follow(
+        &self,
+        link: &mut Link,
+        cursors: Range<u64>,
+        room: usize,
+    ) -> Result<Step, Error> {
         if link.number > cursors.end {
             // After an earlier page, that entry is the last one shown, and is at hand.
             let mut later = Walk::of_member(link.member, link.number, cursors.end..link.number);
@@ -48,6 +57,17 @@ impl<C: Copies> Statements<C> {
         }
         let mut entries = Vec::new();
         if link.number > cursors.start {
+            if link.singly > 0 {
+                link.singly -= 1;
+            } else if self.sources.lacks(link.number).await
+                && self
+                    .sources
+                    .trail(link.number, cursors.start, room.saturating_add(1))
+                    .await
+                    .is_none()
+            {
+                link.singly = MAX_TRAIL;
+            }
             link.number = entries.push_mut(self.sources.entry(link.number).await?).previous;
         }
         Ok(Step { entries, reached: link.number.max(cursors.start) })

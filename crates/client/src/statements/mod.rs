@@ -1,6 +1,6 @@
 //! Statements: a cooperative's entries, by account and by date, proved whole.
 //!
-//! Replicas serve entries by number and in no other way. They keep no index by account or by date,
+//! Replicas serve entries by number, or by following the links from one. They keep no index by account or by date,
 //! so there is none for a liar to leave something out of. The reader finds its own way, by what is
 //! certified in each entry:
 //!
@@ -34,6 +34,7 @@ mod positions;
 mod search;
 mod shelf;
 mod sources;
+mod trails;
 mod turns;
 mod walk;
 
@@ -354,7 +355,7 @@ impl<C: Copies> Statements<C> {
             }
             Way::Trail(trail) => trail.step(&self.sources, after, until, room).await,
             Way::Back => self.step_back(cursors, room).await,
-            Way::Links(link) => self.follow(link, cursors).await,
+            Way::Links(link) => self.follow(link, cursors, room).await,
         }
     }
 }

@@ -6,7 +6,7 @@
 //! rounded, and the two sides' figures are each other's mirror.
 //!
 //! Each side counts a transfer when its own shard applies it, so positions agree with its balances.
-//! `journal/the-end-of-the-day.md` has the options.
+//! `journal/decisions/the-end-of-the-day.md` has the options.
 
 use std::{collections::BTreeMap, mem};
 

@@ -7,11 +7,15 @@ use std::{
 };
 
 use futures::future::try_join_all;
-use tallyport_protocol::{Entry, REPLICAS, ReplicaId, Series, ShardId, wire::MAX_EXTRACTS};
+use tallyport_protocol::{
+    Entry, REPLICAS, ReplicaId, Series, ShardId,
+    wire::{MAX_EXTRACTS, MAX_TRAIL, TrailRequest},
+};
 use tokio::sync::OwnedMutexGuard;
 
 use super::{
     Mark, Order, Shelf, Step,
+    trails::Trails,
     turns::{Silence, Turns},
 };
 use crate::{Client, Error, Ration, clock::Moment};
@@ -85,6 +89,7 @@ pub(super) struct Sources<C> {
     memory: Mutex<Memory>,
     reading: Ration,
     remembering: Turns,
+    trails: Trails,
 }
 
 struct Memory {
@@ -101,7 +106,8 @@ impl<C: Copies> Sources<C> {
         let shelf = Shelf::new(if series.has_notices() { REMEMBERED_NOTICES } else { REMEMBERED });
         let memory = Mutex::new(Memory { shelf, favourite: None, reads: 0, latest: 0 });
         let (reading, remembering) = (Ration::new(READS, SLOW_READ), Turns::default());
-        Ok(Self { client, series, shard, copies, memory, reading, remembering })
+        let trails = Trails::new(client.clone());
+        Ok(Self { client, series, shard, copies, memory, reading, remembering, trails })
     }
 
     pub fn now(&self) -> Moment {
@@ -120,7 +126,26 @@ impl<C: Copies> Sources<C> {
         Ok(self.remembered(number - 1, number).await?.swap_remove(0))
     }
 
-    /// The same for all the entries between two cursors.
+    /// Whether [`Self::entry`] would ask the network.
+    pub async fn lacks(&self, number: u64) -> bool {
+        let is_on_shelf = !self.memory().shelf.consecutive(number - 1, number).is_empty();
+        !is_on_shelf && self.copies.consecutive(number - 1, number).await.is_empty()
+    }
+
+    /// Tries to bring to hand entry `newest` and those that its links lead to, up to `most` and as far back as a
+    /// cursor. Returns the oldest that it has brought.
+    pub async fn trail(&self, newest: u64, after: u64, most: usize) -> Option<Entry> {
+        if self.series.has_notices() {
+            return None;
+        }
+        let (cooperative, most) = (self.series.cooperative(), most.clamp(1, MAX_TRAIL) as u8);
+        let mut entries =
+            self.trails.follow(TrailRequest { cooperative, newest, after, most }).await;
+        self.keep(&entries);
+        entries.pop()
+    }
+
+    /// All the entries between two cursors, which must exist. They are at hand afterwards.
     pub async fn remembered(&self, after: u64, until: u64) -> Result<Vec<Entry>, Error> {
         let mut entries = Vec::new();
         while after + (entries.len() as u64) < until {

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use tallyport_client::Config;
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::{
     FAULTS, Frame, REPLICAS, RequestId,
     wire::{ToClient, ToReplica},
@@ -75,17 +76,27 @@ async fn a_lasting_surge_leaves_no_block_empty_and_is_refused_and_not_aborted() 
     }
 }
 
-#[tokio::test(start_paused = true)]
-async fn a_window_that_has_narrowed_does_not_throttle_a_slow_path_for_good() {
+/// After an overload every transfer takes 4 s, and the window must grow fiftyfold in so many blocks' time.
+async fn assert_slow_path_is_served_after(blocks: u64) {
     let mut home = Home::new(5);
     home.may_refuse = true;
     home.run(50, 50, &[1]).await;
     assert!(home.refused > 0);
     (home.speed, home.blocks_to_decide) = (Some(usize::MAX), 40);
-    // A window doubles in each 4 s, and this one must grow fiftyfold.
-    home.run(400, 50, &[1]).await;
+    home.run(blocks, 50, &[1]).await;
     home.may_refuse = false;
     home.run(100, 50, &[1]).await;
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_window_that_has_narrowed_does_not_throttle_a_slow_path_for_good() {
+    assert_slow_path_is_served_after(400).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[known_issue(T67)]
+async fn it_serves_that_path_again_within_fifteen_seconds() {
+    assert_slow_path_is_served_after(150).await;
 }
 
 #[tokio::test(start_paused = true)]

@@ -123,14 +123,14 @@ async fn fewer_requests_are_outstanding_than_home_remembers_with_the_usual_windo
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_withdrawal_goes_beyond_a_full_window_in_a_frame_of_its_own() {
+async fn a_cancellation_goes_beyond_a_full_window_in_a_frame_of_its_own() {
     let stage = stage_with_window(10);
     fill(&stage);
-    let withdrawal = SignedRequest::from(stage.transfer(&[0]).request.withdrawal());
-    assert!(!is_refused(&stage, &withdrawal));
+    let cancellation = SignedRequest::from(stage.transfer(&[0]).request.cancellation());
+    assert!(!is_refused(&stage, &cancellation));
     let heard = stage.heard_after(1).await.0;
     let sent = heard.iter().find(|(_, it)| matches!(it, ToReplica::Withdrawals(_))).unwrap();
-    assert_eq!(requests_in(&sent.1), [withdrawal]);
+    assert_eq!(requests_in(&sent.1), [cancellation]);
 }
 
 /// They meet at the core's lock, so many are left in its inbox.

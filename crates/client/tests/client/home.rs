@@ -42,7 +42,7 @@ pub struct Home {
     height: u64,
     used: BTreeSet<RequestKey>,
     started: VecDeque<(u64, SignedRequest)>,
-    withdrawals: Vec<SignedRequest>,
+    cancellations: Vec<SignedRequest>,
     calls: FuturesUnordered<BoxFuture<'static, (Duration, Result<Decided, Error>)>>,
 }
 
@@ -65,7 +65,7 @@ impl Home {
             height: 0,
             used: BTreeSet::new(),
             started: VecDeque::new(),
-            withdrawals: Vec::new(),
+            cancellations: Vec::new(),
             calls: FuturesUnordered::new(),
         }
     }
@@ -102,8 +102,8 @@ impl Home {
             for frame in frames_in(&message) {
                 self.copies += frame.requests().count();
                 for signed in frame.requests().filter(|_| !self.swallowers.contains(&to)) {
-                    if signed.request.is_withdrawal() {
-                        self.withdrawals.push(signed.clone());
+                    if signed.request.is_cancellation() {
+                        self.cancellations.push(signed.clone());
                         continue;
                     }
                     let deadline_ms =
@@ -134,7 +134,7 @@ impl Home {
         self.height += 1;
         stage.set_tip(self.height);
         let mut decided = BTreeMap::<_, Vec<_>>::new();
-        for signed in self.withdrawals.drain(..).filter(|it| self.used.insert(it.request.key)) {
+        for signed in self.cancellations.drain(..).filter(|it| self.used.insert(it.request.key)) {
             decided.entry(HOME).or_default().push(stage.shards.decision(&signed, EXPIRED));
         }
         self.deadlines_ms.retain(|key, it| clock_ms <= *it && !self.used.contains(key));

@@ -1,4 +1,4 @@
-//! A request whose attempts lapse is withdrawn, and only home's decision ends its call.
+//! A request whose attempts lapse is cancelled, and only home's decision ends its call.
 
 use tallyport_client::{Credentials, Decided, Error};
 use tallyport_known_issue::known_issue;
@@ -10,71 +10,71 @@ use crate::{
     stage::{HOME, Stage, frames_in, still_waits},
 };
 
-/// A call that home has not started, once the client has sent its withdrawal.
-struct Withdrawn {
+/// A call that home has not started, once the client has sent its cancellation.
+struct Cancelled {
     stage: Stage,
     request: SignedRequest,
-    withdrawal: SignedRequest,
+    cancellation: SignedRequest,
     call: JoinHandle<Result<Decided, Error>>,
 }
 
-impl Withdrawn {
+impl Cancelled {
     async fn new() -> Self {
         let stage = Stage::new();
         let request = stage.transfer(&[0]);
-        let withdrawal = SignedRequest::from(request.request.clone().withdrawal());
+        let cancellation = SignedRequest::from(request.request.clone().cancellation());
         let call = spawn(stage.client.submit(request.clone()));
         for height in 1..60 {
             stage.set_tip(height);
             for (_, message) in stage.heard_after(100).await.0 {
                 if let ToReplica::Withdrawals(frames) = message {
-                    assert!(frames[0].requests().eq([&withdrawal]));
-                    return Self { stage, request, withdrawal, call };
+                    assert!(frames[0].requests().eq([&cancellation]));
+                    return Self { stage, request, cancellation, call };
                 }
             }
         }
-        panic!("the client never withdrew it");
+        panic!("the client never cancelled it");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_request_that_cannot_start_ends_with_the_receipt_of_its_withdrawal() {
-    let Withdrawn { stage, request, withdrawal, call } = Withdrawn::new().await;
+async fn a_request_that_cannot_start_ends_with_the_receipt_of_its_cancellation() {
+    let Cancelled { stage, request, cancellation, call } = Cancelled::new().await;
     let repeat = stage.client.submit(request);
     assert!(still_waits(&call).await);
-    let abort = stage.shards.decision(&withdrawal, EXPIRED);
+    let abort = stage.shards.decision(&cancellation, EXPIRED);
     stage.say(HOME.replica(0), stage.shards.block(HOME, 200, &[abort]));
     for answer in [call.await.unwrap(), repeat.await] {
         let receipt = answer.unwrap().receipt();
-        assert_eq!(receipt.request, withdrawal.request);
+        assert_eq!(receipt.request, cancellation.request);
         assert_eq!(receipt.verify(&stage.shards.network, &mut rand::rng()).unwrap(), EXPIRED);
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_request_that_starts_before_its_withdrawal_commits() {
-    let Withdrawn { stage, request, call, .. } = Withdrawn::new().await;
+async fn a_request_that_starts_before_its_cancellation_commits() {
+    let Cancelled { stage, request, call, .. } = Cancelled::new().await;
     stage.say(HOME.replica(0), stage.shards.commit(HOME, 200, &request));
     assert_eq!(call.await.unwrap().unwrap().outcome(), Outcome::Committed);
 }
 
 #[tokio::test(start_paused = true)]
-async fn the_withdrawal_of_another_body_is_not_taken_for_its_own() {
-    let Withdrawn { stage, mut withdrawal, call, .. } = Withdrawn::new().await;
-    withdrawal.request.action = stage.transfer(&[1]).request.action;
-    let abort = stage.shards.decision(&withdrawal, EXPIRED);
+async fn the_cancellation_of_another_body_is_not_taken_for_its_own() {
+    let Cancelled { stage, mut cancellation, call, .. } = Cancelled::new().await;
+    cancellation.request.action = stage.transfer(&[1]).request.action;
+    let abort = stage.shards.decision(&cancellation, EXPIRED);
     stage.say(HOME.replica(0), stage.shards.block(HOME, 200, &[abort]));
     assert!(matches!(call.await.unwrap(), Err(Error::IdReused(_))));
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_withdrawal_is_renewed_until_the_call_ends() {
-    let (Withdrawn { stage, withdrawal, call: _call, .. }, mut until_ms) =
-        (Withdrawn::new().await, 0);
+async fn a_cancellation_is_renewed_until_the_call_ends() {
+    let (Cancelled { stage, cancellation, call: _call, .. }, mut until_ms) =
+        (Cancelled::new().await, 0);
     for height in 60..148 {
         stage.set_tip(height);
         for frame in stage.heard_after(100).await.0.iter().flat_map(|it| frames_in(&it.1)) {
-            assert!(frame.requests().eq([&withdrawal]));
+            assert!(frame.requests().eq([&cancellation]));
             until_ms = until_ms.max(frame.start_by_ms);
         }
     }
@@ -107,9 +107,9 @@ async fn no_attempt_can_start_later_than_the_sum_of_the_ten_seconds_allows() {
     for height in 1..60 {
         stage.set_tip(height);
         for frame in stage.heard_after(100).await.0.iter().flat_map(|it| frames_in(&it.1)) {
-            let withdraws = frame.requests().all(|it| it.request.is_withdrawal());
+            let cancels = frame.requests().all(|it| it.request.is_cancellation());
             assert!(
-                withdraws || frame.start_by_ms <= Frame::START_WITHIN_MS + 100,
+                cancels || frame.start_by_ms <= Frame::START_WITHIN_MS + 100,
                 "{}",
                 frame.start_by_ms
             );

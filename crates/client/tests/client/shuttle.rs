@@ -1,4 +1,4 @@
-//! A gateway sends one frame for each block of home, just in time by its leader's clock.
+//! Between sites a gateway sends two frames for each block of home: one midway, and one just in time by its leader's clock.
 
 use std::{
     collections::BTreeSet,
@@ -103,20 +103,37 @@ fn target(frame: &Frame) -> (u64, u64) {
     (10 + (slot_ms - START_MS) / INTERVAL_MS, slot_ms - frame.date_ms)
 }
 
-#[tokio::test(start_paused = true)]
-async fn each_leader_gets_one_frame_just_before_its_slot_by_its_own_clock() {
-    let (stage, frames) = gateway(SKEWS_MS, INTERVAL_MS as u16).await;
-    flow(&stage).await;
-    let frames = Vec::from_iter(writes(&frames));
-    assert_eq!((frames[0].requests.len(), frames.len()), (1, 11), "the first goes alone");
-    let ahead_ms = u64::from(stage.shards.network.timing().send_ahead_ms);
-    for (frame, view) in frames[1..].iter().zip(12..) {
-        assert_eq!((frame.to, target(frame)), (leaders::leader(HOME, view), (view, ahead_ms)));
-    }
+/// Those of a [flow] after its first frame. It begins after the first block's midway frame, and ends before the last block's other one.
+fn targets(views: impl Iterator<Item = u64>) -> Vec<(u64, u64)> {
+    let both = Vec::from_iter(views.flat_map(|view| [(view, 5 + INTERVAL_MS / 2), (view, 5)]));
+    both.into_iter().filter(|it| ![(12, 25), (22, 5)].contains(it)).collect()
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_busy_gateway_keeps_to_one_frame_a_block_though_each_is_decided_before_the_next() {
+async fn each_leader_gets_a_frame_midway_and_one_just_before_its_slot_by_its_own_clock() {
+    let (stage, frames) = gateway(SKEWS_MS, INTERVAL_MS as u16).await;
+    flow(&stage).await;
+    let frames = Vec::from_iter(writes(&frames));
+    assert_eq!(frames[0].requests.len(), 1, "the first goes alone");
+    assert!(frames.iter().all(|it| it.to == leaders::leader(HOME, target(it).0)));
+    assert_eq!(Vec::from_iter(frames[1..].iter().map(target)), targets(12..=22));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_midway_frame_has_no_spare_copy_of_what_the_last_leader_was_sent() {
+    let (stage, frames) = gateway([0; REPLICAS], INTERVAL_MS as u16).await;
+    for _ in 0..20 {
+        drop(stage.client.submit(stage.transfer(&[0])));
+        pass(4).await;
+    }
+    let frames = Vec::from_iter(writes(&frames));
+    let sent_at = |when| &frames.iter().find(|it| target(it) == when).unwrap().requests;
+    let [first, midway, last] = [(12, 5), (13, 25), (13, 5)].map(sent_at);
+    assert!(first.iter().all(|it| !midway.contains(it) && last.contains(it)));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_busy_gateway_keeps_to_two_frames_a_block_though_each_is_decided_before_the_next() {
     let (stage, frames) = gateway([0; REPLICAS], INTERVAL_MS as u16).await;
     let mut views = Vec::new();
     for _ in 0..100 {
@@ -127,7 +144,7 @@ async fn a_busy_gateway_keeps_to_one_frame_a_block_though_each_is_decided_before
             views.push(target(&frame).0);
         }
     }
-    assert_eq!(views[1..], Vec::from_iter(12..22));
+    assert_eq!(views[1..], Vec::from_iter((12..22).flat_map(|view| [view; 2])));
 }
 
 #[tokio::test(start_paused = true)]
@@ -149,7 +166,7 @@ async fn a_request_that_is_put_off_for_a_lull_still_makes_the_same_block() {
             decide(&stage, &request, INTERVAL_MS as u16);
             pass(1).await;
         }
-        assert!(lulls_ms.iter().any(|&lull_ms| lull_ms > INTERVAL_MS / 2), "{lulls_ms:?}");
+        assert!(lulls_ms.iter().any(|&lull_ms| lull_ms > INTERVAL_MS / 4), "{lulls_ms:?}");
         reached.push(leaders);
     }
     assert_eq!(reached[0], reached[1]);
@@ -192,11 +209,8 @@ async fn liars_false_clocks_move_no_frame_but_their_own() {
     let (stage, frames) = gateway([0, 9, 3, 1 << 62, 12, -60_000, 1], INTERVAL_MS as u16).await;
     flow(&stage).await;
     let correct = writes(&frames).skip(1).filter(|frame| ![3, 5].contains(&frame.to));
-    let views = (12..22).filter(|&view| ![3, 5].contains(&leaders::leader(HOME, view)));
-    assert_eq!(
-        Vec::from_iter(correct.map(|it| target(&it))),
-        Vec::from_iter(views.map(|it| (it, 5)))
-    );
+    let views = (12..=22).filter(|&view| ![3, 5].contains(&leaders::leader(HOME, view)));
+    assert_eq!(Vec::from_iter(correct.map(|it| target(&it))), targets(views));
 }
 
 #[tokio::test(start_paused = true)]

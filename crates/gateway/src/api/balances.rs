@@ -17,6 +17,7 @@ use super::{
     spreadsheet,
 };
 
+/// The most accounts in one page of a list. The caller asks for the next page.
 const MAX_PAGE_ACCOUNTS: usize = 100_000;
 
 /// A file is made in memory, where this many take about 40 MB.

@@ -29,6 +29,7 @@ use super::{
     shapes::{File, Leg, NewTransfer},
 };
 
+/// A longer batch gets a 400, and nothing of it is sent.
 const MAX_TRANSFERS: usize = 1_000;
 
 /// What nginx lets through unless it is told otherwise.

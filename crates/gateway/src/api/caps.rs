@@ -3,7 +3,7 @@
 use axum::Json;
 use serde::Serialize;
 use tallyport_client::ProvedPosition;
-use tallyport_protocol::{Cap, MAX_EXACT};
+use tallyport_protocol::Cap;
 use utoipa::ToSchema;
 
 use super::{
@@ -28,7 +28,7 @@ pub struct Caps {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     headroom: Option<i64>,
-    /// `paid + held - settled`.
+    /// `paid + held - settled`. It and `headroom` stop at 2^53 - 1 either way, while those three are always exact.
     net_debit: i64,
     /// What the cooperative has paid to others, less the credits from them that its shard has applied.
     paid: i64,
@@ -57,11 +57,12 @@ pub async fn get_caps(gateway: Shared, Fresh(deadline): Fresh) -> Answer<Json<Ca
         Kind::NotFound.because("the network has no caps until its council switches format 3 on")
     })?;
     let [max_payment, net_debit_cap] = Cap::ALL.map(|it| Some(position.cap(it)?.0));
+    let (net_debit, headroom) = position.for_json();
     Ok(Json(Caps {
         max_payment,
         net_debit_cap,
-        headroom: position.headroom().map(|it| it.min(MAX_EXACT.cast_signed())),
-        net_debit: position.net_debit(),
+        headroom,
+        net_debit,
         paid: position.paid,
         held: position.held.0,
         settled: position.settled,

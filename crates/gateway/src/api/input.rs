@@ -13,7 +13,10 @@ use tallyport_protocol::MAX_EXACT;
 use tokio::time::timeout;
 use utoipa::IntoParams;
 
-use super::problem::{Answer, Kind, Problem};
+use super::{
+    mistakes,
+    problem::{Answer, Kind, Problem},
+};
 use crate::{
     Gateway,
     dispatcher::{Deadline, USUAL_WAIT},
@@ -25,6 +28,7 @@ const MAX_BODY_BYTES: usize = 256 << 10;
 /// How long a body may take to arrive.
 const BODY_TIMEOUT: Duration = Duration::from_secs(30);
 
+/// The longest `wait` that a call may ask for.
 const MAX_WAIT_SECONDS: f64 = 60.0;
 
 /// A JSON body, whatever its `Content-Type` says, so that `curl -d` works.
@@ -48,10 +52,8 @@ pub fn parse<T: DeserializeOwned>(json: &[u8]) -> Answer<T> {
     if json.trim_ascii_start().starts_with(b"[") {
         return Err(Kind::InvalidRequest.because("a JSON object was expected, and this is a list"));
     }
-    // Axum's reader names the field at fault, and pays for that on every field of every body.
-    let explain = |_| axum::Json::from_bytes(json).map(|axum::Json(body)| body);
-    let body = serde_json::from_slice(json).or_else(explain);
-    body.map_err(|rejection| Kind::InvalidRequest.because(rejection.body_text()))
+    let explain = |error| Kind::InvalidRequest.because(mistakes::in_body::<T>(json, error));
+    serde_json::from_slice(json).map_err(explain)
 }
 
 pub async fn read_body(body: body::Body) -> Answer<Bytes> {
@@ -97,9 +99,8 @@ impl<T: DeserializeOwned, S: Sync> FromRequestParts<S> for Query<T> {
 
     async fn from_request_parts(parts: &mut Parts, _: &S) -> Answer<Self> {
         let query = extract::Query::try_from_uri(&parts.uri);
-        query
-            .map(|query| Self(query.0))
-            .map_err(|why| Kind::InvalidRequest.because(why.body_text()))
+        let explain = |why| Kind::InvalidRequest.because(mistakes::in_query(&why));
+        query.map(|query| Self(query.0)).map_err(explain)
     }
 }
 

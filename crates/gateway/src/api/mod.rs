@@ -13,6 +13,7 @@ mod guard;
 mod input;
 mod iso20022;
 mod keys;
+mod mistakes;
 mod names;
 mod operations;
 mod paging;

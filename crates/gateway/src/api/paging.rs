@@ -77,6 +77,11 @@ pub struct Search {
     /// Which entries come first. The default is `oldest`.
     #[param(inline, nullable = false)]
     order: Option<Order>,
+    /// Whether to pass over entries that have been pruned, in place of a 410. A search does so anyway unless it has
+    /// `after` or `from_ms`, and its `next_page` then sets this.
+    #[serde(default)]
+    #[param(required = false)]
+    skip_pruned: bool,
 }
 
 #[derive(Clone, Copy, PartialEq, Deserialize, ToSchema)]
@@ -112,8 +117,8 @@ pub struct Statement {
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     is_final: Option<bool>,
-    /// With `end_to_end`, `return_of` or `order=newest`, but neither `after` nor `from_ms`: entries before this time
-    /// could not be searched. They have been pruned, or are an earlier network's. Any of the pages may have it.
+    /// With `skip_pruned`, or with `end_to_end`, `return_of` or `order=newest` but neither `after` nor `from_ms`: entries
+    /// before this time may not have been searched. They have been pruned, or are an earlier network's. Any of the pages may have it.
     #[serde(skip_serializing_if = "Option::is_none")]
     #[schema(nullable = false)]
     known_since_ms: Option<u64>,
@@ -176,8 +181,8 @@ async fn show(
     };
     let asked = statements::Period { after, from_ms, before_ms, balances };
     let (mark, is_newest) = (search.mark(gateway)?, search.order == Some(Order::Newest));
-    if balances && (mark.is_some() || is_newest) {
-        let why = "balances cannot go with end_to_end, return_of or order=newest";
+    if balances && (mark.is_some() || is_newest || search.skip_pruned) {
+        let why = "balances cannot go with end_to_end, return_of, order=newest or skip_pruned";
         return Err(Kind::InvalidRequest.because(why));
     }
     let selection = select(gateway, account, asked).await?;
@@ -192,6 +197,7 @@ async fn show(
     let is_search = selection.mark.is_some();
     let kind = match (after, from_ms) {
         _ if balances => Reading::Period,
+        _ if search.skip_pruned => Reading::Kept,
         (None, None) if is_search || is_newest => Reading::Kept,
         _ => Reading::Whole,
     };
@@ -216,6 +222,7 @@ async fn show(
         true if lacks_pulse => Some((Some(next), End::Now)),
         true => Some((Some(next), End::Cursor(cursor_at(gateway, page.latest).await?))),
     };
+    let search = Search { skip_pruned: kind == Reading::Kept, ..search };
     let next_page = next_page
         .map(|(after, until)| Paging { after, ..paging }.address(account, fields, &search, until));
     let balance = async |cursor: Option<u64>| match cursor {
@@ -323,6 +330,7 @@ impl Paging {
             id.map(|it| format!("end_to_end={it}")),
             search.return_of.map(|it| format!("return_of={it}")),
             (search.order == Some(Order::Newest)).then(|| "order=newest".to_owned()),
+            search.skip_pruned.then(|| "skip_pruned=true".to_owned()),
         ];
         let query = Vec::from_iter(parameters.into_iter().flatten()).join("&");
         format!("/v1{owner}/statement?{query}")

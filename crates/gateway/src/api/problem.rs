@@ -210,7 +210,7 @@ impl Kind {
 }
 
 fn advice(reason: AbortReason) -> &'static str {
-    const LATE: &str = "It came over 60 s after its key's time, or was withdrawn because it was dated ahead or its shard had no room. \
+    const LATE: &str = "It came over 60 s after its key's time, or was cancelled because it was dated ahead or its shard had no room. \
         Check the clock that made the key. Then make a new one, and send it at once.";
     let reason = match reason {
         AbortReason::Certified(reason) => reason,

@@ -93,7 +93,7 @@ pub async fn find_credit(
     // All that is kept has been ruled out. A credit that is pruned cannot be returned now, but this id may have done so.
     let (Some(id), dispatcher) = (id, &gateway.dispatcher) else { return Ok(None) };
     match dispatcher.find(id, deadline.without_wait(), Some(dispatcher.seen())).await {
-        Ok(Some(record)) if !record.request.is_withdrawal() => Err(Refusal::CreditPruned(id)),
+        Ok(Some(record)) if !record.request.is_cancellation() => Err(Refusal::CreditPruned(id)),
         Ok(_) | Err(Refusal::NeverDecided(_)) => Ok(None),
         Err(refusal) => Err(refusal),
     }

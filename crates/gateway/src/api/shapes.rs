@@ -133,7 +133,7 @@ pub struct Attempt {
 #[derive(Clone, Copy, Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum AbortReason {
-    /// Home certified the withdrawal of a transfer whose co-payers had not signed in time, or that one of their signatures is false.
+    /// Home certified the cancellation of a transfer whose co-payers had not signed in time, or that one of their signatures is false.
     Unsigned,
     /// Home never decided it, and never will.
     TooLate,
@@ -325,8 +325,8 @@ impl Request {
             status: Status::Pending,
             idempotency_key: record.key.to_string(),
             created_ms: record.id().time_ms(),
-            // A withdrawal has no expiry of its own, so it shows that of what it withdraws.
-            expires_ms: match record.request.is_withdrawal() {
+            // A cancellation has no expiry of its own, so it shows that of what it cancels.
+            expires_ms: match record.request.is_cancellation() {
                 true => record.id().time_ms() + IdempotencyKey::LIFETIME_MS,
                 false => record.request.expires_ms,
             },
@@ -362,7 +362,7 @@ impl Request {
         };
         let at_fault = request
             .account_of(leg)
-            .filter(|_| reason != Reason::Expired && !request.is_withdrawal());
+            .filter(|_| reason != Reason::Expired && !request.is_cancellation());
         let then = match &record.stage {
             Stage::Decided(decided) => network.at(decided.homes_block(network).epoch()).ok(),
             _ => None,

@@ -2,7 +2,7 @@
 //!
 //! A transfer leaves in the next frame for home, however early it is read. Waking for it costs more
 //! than reading it, and the code that reads it is cold each time. So between frames a [quiet](tallyport_client::Config::quiet_calls) gateway
-//! wakes only for replicas. It reads its callers then, and once more just before the frame leaves.
+//! wakes only for replicas. It reads its callers then, and once more just before each frame leaves.
 //!
 //! That delays no plain transfer. Any other call may wait, for less than one block.
 

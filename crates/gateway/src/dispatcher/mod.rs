@@ -291,7 +291,7 @@ impl Dispatcher {
         self.submit_request(key, request, deadline, seen).await
     }
 
-    /// The same for a request of that key which has a once-key, or is a withdrawal.
+    /// The same for a request of that key which has a once-key, or is a cancellation.
     pub(crate) async fn submit_request(
         &self,
         key: IdempotencyKey,
@@ -583,7 +583,7 @@ impl Dispatcher {
         let mut now =
             self.now_by(deadline.wait_ends.max(self.after(REPEAT_PATIENCE, deadline))).await;
         if now.is_guess && Self::is_late(request, now) {
-            // Only the gateway's own clock says so, and a withdrawal would use the key up.
+            // Only the gateway's own clock says so, and a cancellation would use the key up.
             tokio::select! {
                 biased;
                 compared = self.timekeeper.compared(&*self.clock) => now = compared,
@@ -707,7 +707,7 @@ impl Dispatcher {
     fn untimely(&self, request: &Request, now: Now) -> Option<Refusal> {
         let ahead_ms = request.key.id.time_ms().saturating_sub(now.shard_ms);
         let premature = (ahead_ms > KEY_LEAD_MS).then_some(Refusal::KeyPremature { ahead_ms });
-        // Home would take it, unless a clock that may be fast has it withdrawn as late.
+        // Home would take it, unless a clock that may be fast has it cancelled as late.
         let is_borne =
             |it: &WrongClock| it.is_within_lead(self.network()) && !Self::is_late(request, now);
         let refusal = now.wrong.filter(|it| !is_borne(it)).map(Refusal::WrongClock).or(premature);
@@ -742,7 +742,7 @@ impl Dispatcher {
         }
     }
 
-    /// The same, or `None` if home will never take the id. Fails if a withdrawal might still use it up.
+    /// The same, or `None` if home will never take the id. Fails if a cancellation might still use it up.
     async fn closed_case_of(&self, id: RequestId) -> Result<Option<Arc<Case>>, Refusal> {
         match self.case_of(id).await {
             Ok(None) => Err(client::Error::Unavailable(self.shard()).into()),

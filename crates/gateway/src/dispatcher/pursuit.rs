@@ -30,7 +30,7 @@ impl Dispatcher {
             let gives_up = cannot_start || misdated.is_terminated();
             let attempt = async {
                 OptionFuture::from(pause.map(|pause| self.sleep(pause))).await;
-                if gives_up { self.withdraw(&case).await } else { self.attempt(&case).await }
+                if gives_up { self.cancel(&case).await } else { self.attempt(&case).await }
             };
             let answer = tokio::select! {
                 biased;
@@ -87,7 +87,7 @@ impl Dispatcher {
                 found = self.client.lookup(record.request.key) => return found,
             }
         }
-        // Format 2 takes fewer early ids than a gateway does, and the others would only be withdrawn.
+        // Format 2 takes fewer early ids than a gateway does, and the others would only be cancelled.
         let lead_ms = self.network().rules().id_lead_ms.into();
         let due_ms = record.id().time_ms().saturating_sub(lead_ms);
         if !self.network().has_format_3() && self.now().await.shard_ms < due_ms {
@@ -101,28 +101,28 @@ impl Dispatcher {
         self.send(&case.record.get()).await
     }
 
-    /// Sends the request or, if a signature is missing or it has expired, its withdrawal. A lying leader
+    /// Sends the request or, if a signature is missing or it has expired, its cancellation. A lying leader
     /// can date a block a little behind, so it must not get hold of a late key's request.
     /// Signatures are taken only in time, so a request that has them all is never late.
     async fn send(&self, record: &Record) -> Result<Decided, client::Error> {
         let is_late =
             record.consents.is_empty() && Self::is_late(&record.request, self.now().await);
         let request = match record.missing(self.network()).next() {
-            None if is_late => record.request.clone().withdrawal(),
+            None if is_late => record.request.clone().cancellation(),
             None => record.request.clone(),
             Some(_) if self.network().has_format_3() => {
-                record.request.clone().withdrawal_for_want_of_signatures()
+                record.request.clone().cancellation_for_want_of_signatures()
             }
-            Some(_) => record.request.clone().withdrawal(),
+            Some(_) => record.request.clone().cancellation(),
         };
         let signed = self.client.sign_request(request, &record.consents)?;
         self.client.decide_admitted(signed).await
     }
 
     /// Ends a request that can never be sent, has found no room, or would wait for as long as the clocks were ahead.
-    async fn withdraw(&self, case: &Case) -> Result<Decided, client::Error> {
+    async fn cancel(&self, case: &Case) -> Result<Decided, client::Error> {
         case.record.update(|record| Arc::make_mut(record).stop_collecting());
-        let request = case.record.get().request.clone().withdrawal();
+        let request = case.record.get().request.clone().cancellation();
         let signed = self.client.sign_request(request, &Consents::new())?;
         self.client.decide(signed).await
     }

@@ -6,7 +6,7 @@
 //! ```
 //!
 //! Only the ledger ends a record that has been sent, or whose caller has been told that it goes on. A request that still lacks a co-payer's signature when it expires
-//! is not dropped: its [withdrawal](Request::withdrawal) is sent, and home decides between that and
+//! is not dropped: its [cancellation](Request::cancellation) is sent, and home decides between that and
 //! any complete copy that another gateway has sent.
 
 use std::collections::BTreeMap;
@@ -38,7 +38,7 @@ pub struct Record {
 pub enum Stage {
     /// Some co-payers have yet to sign.
     Collecting,
-    /// It may have been sent, from here or elsewhere. If a signature is missing or it is late, its withdrawal may.
+    /// It may have been sent, from here or elsewhere. If a signature is missing or it is late, its cancellation may.
     Sending,
     /// It found no room in time, so this gateway has sent nothing, and will not. No caller is shown this.
     Unsent,
@@ -102,9 +102,9 @@ impl Record {
         self.decision().map(Decided::outcome)
     }
 
-    /// Whether this is a transfer that was withdrawn for want of its co-payers' signatures.
+    /// Whether this is a transfer that was cancelled for want of its co-payers' signatures.
     ///
-    /// Every gateway must say the same, so this goes by the receipt alone. From format 3 on the withdrawal says so.
+    /// Every gateway must say the same, so this goes by the receipt alone. From format 3 on the cancellation says so.
     /// Before that its date is the only clue: one that was decided well within its key's life had another cause.
     pub fn is_unsigned(&self) -> bool {
         let Some(decided) = self.decision() else { return false };
@@ -117,7 +117,7 @@ impl Record {
         let transfer =
             self.request.transfer().filter(|it| it.purpose.answered_reservation().is_none());
         let debits = transfer.map_or(&[][..], |transfer| &transfer.debits);
-        self.request.is_withdrawal()
+        self.request.is_cancellation()
             && !life_ms.contains(&decided.time_ms())
             && debits.iter().any(|leg| leg.account.cooperative != self.request.key.submitter)
     }

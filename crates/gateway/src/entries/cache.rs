@@ -117,7 +117,12 @@ impl Cache {
             let Parts { path, owner, commit_seconds, .. } = &*parts;
             let owner = *owner;
             match Disk::open(path, owner, commit_seconds.clone()).await {
-                Err(error @ (Error::Foreign(_) | Error::Store(_) | Error::Damaged(_))) => {
+                Err(
+                    error @ (Error::Foreign(_)
+                    | Error::OtherFormat(_)
+                    | Error::Store(_)
+                    | Error::Damaged(_)),
+                ) => {
                     tracing::warn!(%error, "the cache of entries will be filled again");
                     fs::remove_dir_all(path).map_err(|cause| Error::file(path, cause))?;
                     Disk::open(path, owner, commit_seconds.clone()).await
@@ -296,7 +301,9 @@ impl Disk {
         let reader = store.table::<Contents>("contents")?;
         let found = store.read(move |view| reader.get(view, CONTENTS)).await?;
         let (format, found, held) = found.unwrap_or((FORMAT, owner, Vec::new()));
-        if (format, found) != (FORMAT, owner) {
+        if format != FORMAT {
+            return Err(Error::OtherFormat(path.to_owned()));
+        } else if found != owner {
             return Err(Error::Foreign(path.to_owned()));
         }
         Ok(Self {

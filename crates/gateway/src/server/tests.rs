@@ -87,3 +87,18 @@ async fn a_slow_caller_gets_all_of_an_answer_and_one_that_stops_reading_is_cut_o
         assert!(bytes_read(version, Duration::from_secs(110)).await < 200_000, "{version:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_idle_connection_outlasts_a_load_balancers_minute_and_is_closed_later() {
+    let (visit, bearer) = visit_to(get("")).await;
+    let (near, far) = duplex(1 << 10);
+    tokio::spawn(visit.mover.clone().host(async move { _ = visit.converse(far).await }.boxed()));
+    let (mut sender, connection) = http1::handshake(TokioIo::new(near)).await.unwrap();
+    tokio::spawn(connection);
+    for (idle_s, is_open) in [(0, true), (70, true), (80, false)] {
+        sleep(Duration::from_secs(idle_s)).await;
+        let request = Request::get("http://gateway/").header("authorization", &bearer);
+        let answer = sender.send_request(request.body(String::new()).unwrap()).await;
+        assert_eq!(answer.is_ok(), is_open, "after {idle_s} s");
+    }
+}

@@ -42,6 +42,7 @@ const SLICE_BYTES: usize = 16 << 10;
 #[cfg(target_os = "linux")]
 pub const KERNEL_BYTES: u32 = 64 << 10;
 
+/// The unit in which the wait for a caller to read its answer is measured.
 const TICK: Duration = Duration::from_secs(15);
 
 /// After a slice has waited for this many whole ticks, its connection takes no further call.

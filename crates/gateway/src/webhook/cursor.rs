@@ -14,6 +14,7 @@ use tokio::time::sleep;
 
 use super::Start;
 
+/// The pause between two saves of the cursor.
 const SAVE_INTERVAL: Duration = Duration::from_secs(1);
 
 /// A network's id, and one of its series.

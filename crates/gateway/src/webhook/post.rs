@@ -17,6 +17,7 @@ use super::{Endpoint, Secrets, message::Message, now_ms};
 /// How long the receiver has, from the connection to its answer's status.
 const PATIENCE: Duration = Duration::from_secs(15);
 
+/// A receiver's longer `Retry-After` counts as this.
 const LONGEST_RETRY_AFTER: Duration = Duration::from_secs(300);
 
 /// An answer's body means nothing, and is read only to keep the connection. Beyond these that is given up.

@@ -12,7 +12,7 @@
 //! | A read reflects all that its cooperative has seen | `freshness` |
 //! | A feed has every committed leg of its cooperative, once, and no other | `feeds` |
 //! | With quorums, a certified outcome comes within 10 s | `deadline` |
-//! | With quorums and room, nothing is refused, withdrawn, or aborted as unavailable | `refusals` |
+//! | With quorums and room, nothing is refused, cancelled, or aborted as unavailable | `refusals` |
 //!
 //! Each of those follows a cooperative from shard to shard, by `homes`.
 

@@ -39,7 +39,7 @@ pub enum Kind {
     WrongFeed,
     /// No certified outcome came within 10 s, although there were quorums.
     Late,
-    /// A transfer was refused, withdrawn, or aborted as `shard_unavailable`, although there were quorums and room.
+    /// A transfer was refused, cancelled, or aborted as `shard_unavailable`, although there were quorums and room.
     TurnedAway,
     /// A replica exited by itself. Only a run can see this.
     ReplicaExited,

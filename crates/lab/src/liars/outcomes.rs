@@ -81,6 +81,7 @@ impl Liar {
             | ToReplica::Rekeys(_)
             | ToReplica::List { .. }
             | ToReplica::Position { .. }
+            | ToReplica::Trail(..)
             | ToReplica::Block(..) => true,
         }
     }
@@ -117,6 +118,9 @@ impl Liar {
             }
             ToClient::Position(_, proof) if self.tells(Lie::FalseBalances) => {
                 proof.resident.position.paid ^= 1 << 40;
+            }
+            ToClient::Trail(_, proofs) if self.tells(Lie::FalseBalances) => {
+                proofs.iter_mut().for_each(|proof| proof.line.movement.balance.0 ^= 1 << 40);
             }
             ToClient::OnceKeys(_, proof) => {
                 let whose = proof.count.resident.cooperative;

@@ -1,6 +1,6 @@
-//! From when a withdrawal is judged.
+//! From when a cancellation is judged.
 //!
-//! A repeat shares the withdrawal of an earlier call with its id, so what happened since that call excuses it.
+//! A repeat shares the cancellation of an earlier call with its id, so what happened since that call excuses it.
 //! A call that was refused has sent nothing, and excuses nothing.
 
 use std::{collections::BTreeMap, time::Duration};
@@ -32,7 +32,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_withdrawal_is_judged_from_the_first_call_that_was_accepted() {
+    fn a_cancellation_is_judged_from_the_first_call_that_was_accepted() {
         let (mut calls, id) = (Calls::default(), RequestId([1; 16]));
         let [refused, accepted, repeat] = [1, 20, 22].map(Duration::from_secs);
         calls.begin(id, refused);

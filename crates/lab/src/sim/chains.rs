@@ -40,6 +40,8 @@ pub struct Chains {
     pub moves: Moves,
     /// When a move last reached another stage.
     last_move_step: Duration,
+    /// When a copy last got further than it had ever been.
+    pub last_copy_step: Duration,
     findings: Findings,
     time: Time,
     /// The host that has the true date.
@@ -87,6 +89,7 @@ impl Chains {
             epochs: Epochs::new(network.clone()),
             moves: Moves::default(),
             last_move_step: Duration::ZERO,
+            last_copy_step: Duration::ZERO,
             network,
             findings,
             time: time.clone(),
@@ -234,6 +237,9 @@ impl Chains {
         if stage != self.moves.stage(&self.epochs.latest) {
             self.last_move_step = self.time.now();
         }
+        if self.moves.advance_copies(ledger) {
+            self.last_copy_step = self.time.now();
+        }
         super::bookings::check(&parent, header, brought_ms)?;
         if ledger.settled().fence().is_some_and(|it| Some(it) != fence.as_ref()) {
             stage.iter().for_each(|it| self.findings.reached(it.fence()));
@@ -367,10 +373,10 @@ impl Chains {
         self.nonces.get(nonce).copied()
     }
 
-    /// When a shard last took a request whose id was fresh, or a further step of a move.
+    /// When a shard last took a request whose id was fresh, or a further step of a copy or a move.
     pub fn last_start(&self) -> Duration {
         let starts = self.shards.iter().filter_map(|chain| chain.starts.last().copied());
-        starts.fold(self.last_move_step, Duration::max)
+        starts.fold(self.last_move_step.max(self.last_copy_step), Duration::max)
     }
 
     /// The longest part of this time in which none of these shards took such a request.

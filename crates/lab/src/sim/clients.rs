@@ -210,9 +210,9 @@ impl<'a> Cooperative<'a> {
             self.timely.borrow_mut().insert(key.id);
         }
         if !is_decided {
-            let sent = if was_withdrawn(signed, &answer) { first_sent } else { sent };
+            let sent = if was_cancelled(signed, &answer) { first_sent } else { sent };
             self.judge_denial(signed, sent, &answer);
-            match was_withdrawn(signed, &answer) {
+            match was_cancelled(signed, &answer) {
                 true if self.is_misdated(key.id) => {}
                 true => self.world.judge_idleness(*key, self.host, sent.max(self.started.get())),
                 false => self.judge_expiry(signed, sent, &answer),
@@ -248,7 +248,7 @@ impl<'a> Cooperative<'a> {
         let excused = if scenario.strict { Duration::ZERO } else { RECOVERY };
         let (how, recovery) = match answer.as_ref().map(Decided::outcome) {
             Err(Error::Refused) => ("refused", excused),
-            _ if was_withdrawn(signed, answer) => ("left to lapse", excused),
+            _ if was_cancelled(signed, answer) => ("left to lapse", excused),
             Ok(Verdict::Aborted { reason: Reason::ShardUnavailable, .. }) => {
                 ("aborted as unavailable", RECOVERY)
             }
@@ -431,6 +431,6 @@ impl<'a> Cooperative<'a> {
     }
 }
 
-fn was_withdrawn(signed: &SignedRequest, answer: &Result<Decided, Error>) -> bool {
+fn was_cancelled(signed: &SignedRequest, answer: &Result<Decided, Error>) -> bool {
     answer.as_ref().is_ok_and(|decided| *decided.request() != signed.request)
 }

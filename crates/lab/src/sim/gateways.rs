@@ -54,7 +54,7 @@ use crate::{
 /// Whose gateways they are.
 pub const COOPERATIVE: CooperativeId = CooperativeId(0);
 
-/// A key this old is about to expire, so its withdrawal races its signatures.
+/// A key this old is about to expire, so its cancellation races its signatures.
 const NEARLY_EXPIRED_MS: u64 = IdempotencyKey::LIFETIME_MS - 1_500;
 
 /// How long a write takes to become durable.
@@ -153,8 +153,8 @@ impl<'a> Gateways<'a> {
             findings.violation(format_args!("key {id}, sent at {sent:.3?}, has no outcome"));
             return record;
         };
-        let is_withdrawn =
-            matches!(&one.stage, Stage::Decided(it) if it.receipt().request.is_withdrawal());
+        let is_cancelled =
+            matches!(&one.stage, Stage::Decided(it) if it.receipt().request.is_cancellation());
         let [one, other] = [one, other].map(|record| self.end_of(&payment, &record));
         if one != other {
             findings.violation(format_args!("key {id} ended as {one:?}, and as {other:?}"));
@@ -162,7 +162,7 @@ impl<'a> Gateways<'a> {
         match one {
             End::Decided(outcome, heights) => {
                 if !was_decided {
-                    self.judge_abort(&request, sent, outcome, is_withdrawn);
+                    self.judge_abort(&request, sent, outcome, is_cancelled);
                 }
                 self.try_another_body(&payment).await;
                 with_outcome(record, outcome, heights)
@@ -305,8 +305,8 @@ impl<'a> Gateways<'a> {
         if proved.as_ref().ok() != told.as_ref() || watch.lock().chains.outcome(key) != told {
             findings.violation(format_args!("{} was {told:?}, and proves {proved:?}", key.id));
         }
-        if receipt.request.is_withdrawal() {
-            findings.reached(RarePath::Withdrawn);
+        if receipt.request.is_cancellation() {
+            findings.reached(RarePath::Cancelled);
         }
         let blocks = receipt.proofs.iter().map(|proof| proof.finality.header());
         End::Decided(
@@ -317,13 +317,13 @@ impl<'a> Gateways<'a> {
 
     /// Holds it against the network if a new key was called expired before its time, or aborted as
     /// unavailable while there were quorums and room.
-    fn judge_abort(&self, request: &Request, sent: Duration, outcome: Verdict, is_withdrawn: bool) {
+    fn judge_abort(&self, request: &Request, sent: Duration, outcome: Verdict, is_cancelled: bool) {
         let World { scenario, quorums, time, findings, .. } = self.world;
         let Verdict::Aborted { reason, .. } = outcome else { return };
         let (shards, during) =
             (self.world.shards(request), sent.saturating_sub(RECOVERY)..time.now());
         let is_false = |Gateway { host, well_from, .. }: &Gateway| match reason {
-            // A gateway whose own clock is wrong may withdraw the request.
+            // A gateway whose own clock is wrong may cancel the request.
             Abort::Expired => {
                 well_from.get() <= sent && self.world.is_unexpired(request, *host, sent)
             }
@@ -334,7 +334,7 @@ impl<'a> Gateways<'a> {
         };
         if self.pair.iter().all(is_false) {
             let id = request.key.id;
-            if is_withdrawn && !scenario.ground.has_room() {
+            if is_cancelled && !scenario.ground.has_room() {
                 return self.world.judge_idleness(request.key, self.pair[0].host, sent);
             }
             findings.violation(format_args!(
@@ -498,7 +498,7 @@ impl Errand<'_, '_> {
     }
 
     /// The end of its 10 s. A transfer with co-payers is submitted only by the gateway that has their
-    /// signatures, or else by any gateway as a withdrawal, once its key has expired.
+    /// signatures, or else by any gateway as a cancellation, once its key has expired.
     fn deadline(&self, both: &[Self]) -> Duration {
         let own = self.deadline_from(Duration::ZERO);
         if self.request.signers(&self.gateway.world.scenario.network).len() <= 1 {

@@ -25,6 +25,8 @@ pub struct Moves {
     /// The shards that hold requests back for a try, or until an arrival.
     paused: BTreeSet<ShardId>,
     awaiting: BTreeSet<ShardId>,
+    /// The most accounts that each copy has sent, by its cooperative and the epoch that began it.
+    copied: BTreeMap<(CooperativeId, u32), u64>,
 }
 
 #[derive(Default)]
@@ -123,6 +125,19 @@ impl Moves {
             self.lives.entry(id).or_default().server = None;
         }
         Ok(())
+    }
+
+    /// Whether a final block has taken any copy further than it has ever been. One that keeps beginning again never is.
+    pub fn advance_copies(&mut self, ledger: &Ledger) -> bool {
+        let (network, mut has_advanced) = (ledger.network(), false);
+        for &id in network.residents(ledger.header().shard) {
+            if let Some((to, progress)) = network.copy_of(id).zip(ledger.copy_progress(id)) {
+                let most = self.copied.entry((id, to.epoch)).or_default();
+                has_advanced |= progress.copied_accounts > *most;
+                *most = progress.copied_accounts.max(*most);
+            }
+        }
+        has_advanced
     }
 
     /// The first number of a series that its cooperative's present shard has made.

@@ -50,7 +50,7 @@ pub struct Process {
 }
 
 impl World {
-    /// Judges a request that was sent at `sent` and has just been withdrawn for want of room. However small its limits, a network with
+    /// Judges a request that was sent at `sent` and has just been cancelled for want of room. However small its limits, a network with
     /// quorums may let that happen only while home is starting others.
     pub fn judge_idleness(&self, key: RequestKey, client: Host, sent: Duration) {
         let Self { quorums, time, latest, watch, findings, .. } = self;

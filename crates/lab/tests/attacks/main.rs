@@ -1,4 +1,4 @@
-//! Attacks 16 to 26 of `docs/attacks.md`, failing disks and the fault schedules, on real processes.
+//! Attacks 16 to 26 of `crates/lab/docs/attacks.md`, failing disks and the fault schedules, on real processes.
 //!
 //! These need the `tallyport` binary, which `cargo build --workspace` makes.
 

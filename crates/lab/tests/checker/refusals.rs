@@ -56,7 +56,7 @@ fn the_ten_seconds_count_from_when_a_transfer_was_due() {
 }
 
 #[test]
-fn a_withdrawal_needs_a_lack_of_room_and_is_counted_as_refusals_are() {
+fn a_cancellation_needs_a_lack_of_room_and_is_counted_as_refusals_are() {
     let mut story = with_room(0, 0, 0);
     story.abort(PAYMENT, Expired, (0, 5));
     story.assert_finds(&[TurnedAway]);

@@ -8,7 +8,7 @@
 //! 3. The table has no room for those of its keys that are free: it is void.
 //! 4. One of its keys is held, and not by an aborted request that it is `after`: it is void, and names that holder. It prolongs the
 //!    records that it has met. Its free key becomes an alias, so that a later request with only that key finds the same holder.
-//! 5. It becomes the holder of its keys, whatever its outcome. A withdrawal does too.
+//! 5. It becomes the holder of its keys, whatever its outcome. A cancellation does too.
 //!
 //! A record is dropped only when its holder is decided, the date has passed every `until` that has met it, and the steady clock has
 //! run for as long as each of those requests asked. That raises the floor to the latest such `until`.

@@ -10,7 +10,7 @@
 //! the new date may well be wrong. Nor is one forgotten before its own date has come.
 //!
 //! An id that is dated ahead waits for its date, and so would a request that was open when a wrong date was put right.
-//! So its withdrawal need not wait. That id is remembered until its date, so only a few may be [`Early`].
+//! So its cancellation need not wait. That id is remembered until its date, so only a few may be [`Early`].
 //!
 //! Millions can fall due at once, and forgetting is work that no leader can leave out. So a block takes
 //! from each queue as many ids as it added to that queue, which its weight has paid for, and an equal
@@ -112,7 +112,7 @@ pub(crate) struct Remainder {
     early: Early,
 }
 
-/// The ids that were withdrawn before their dates. There is room for `remembered_ids`, and further ones wait for their
+/// The ids that were cancelled before their dates. There is room for `remembered_ids`, and further ones wait for their
 /// dates. Otherwise a cooperative could fill `id_limit` at its leisure, with ids that are never forgotten.
 #[derive(Clone, Copy, Default, BorshSerialize, BorshDeserializeBounded)]
 struct Early {

@@ -13,7 +13,7 @@
 //! applied every transfer that names them. The source's block that executes the move is the one *commit point*. Each shard
 //! then holds the same requests back until the destination says that the cooperative has arrived.
 //!
-//! Only the source times out. It then rests, and tries again with more patience. A withdrawal is never held back.
+//! Only the source times out. It then rests, and tries again with more patience. A cancellation is never held back.
 //!
 //! # Invariants
 //!

@@ -96,7 +96,7 @@ fn nothing_is_paid_under_an_id_that_is_bound_to_an_era_once_a_payers_shard_has_s
     world.amend(&[0], SWITCH).catch_up(&[1, 2]);
     world.play("settle \n expect waiting expired at leg 0 \n expect drawn expired at leg 0");
     for body in
-        [world.named["late"].clone(), world.named["late"].request.clone().withdrawal().into()]
+        [world.named["late"].clone(), world.named["late"].request.clone().cancellation().into()]
     {
         world.submit(&[body]);
     }

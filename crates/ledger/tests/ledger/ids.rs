@@ -177,7 +177,7 @@ fn piles_share_one_allowance_for_each_block_and_no_flood_outruns_it() {
         (rules.remembered_ids, rules.outage_grace_ms) = (2, 1_000);
         rules.block_weight = 8 * SPARE as u32;
     });
-    let ancient = |payer, n| request(n, 0, action(&format!("freeze {payer}:0"))).withdrawal();
+    let ancient = |payer, n| request(n, 0, action(&format!("freeze {payer}:0"))).cancellation();
     let submit = |world: &mut World, payer, range: Range<u64>| {
         world.submit(&Vec::from_iter(range.map(|n| world.sign(ancient(payer, n)))));
     };
@@ -227,7 +227,7 @@ fn an_id_that_was_once_forgotten_stays_so_as_traces_give_way_to_spans() {
         let from_ms = if block % 8 == 7 { 0 } else { block * 1_000 };
         let mut ancient = || {
             let time_ms = rng.random_range(from_ms..(block + 1) * 1_000);
-            request(time_ms, rng.random(), action("freeze 0:0")).withdrawal()
+            request(time_ms, rng.random(), action("freeze 0:0")).cancellation()
         };
         let unused = Vec::from_iter((0..500).map(|_| ancient().key));
         let requests = (0..2_000).map(|_| {

@@ -63,8 +63,8 @@ impl Mayhem {
             transfer.full_vote = rng.random_ratio(1, 5);
         }
         match (rng.random_range(0..20), self.requests.choose(rng)) {
-            (0, _) => request = request.withdrawal(),
-            (1, Some(other)) => request = other.request.clone().withdrawal(),
+            (0, _) => request = request.cancellation(),
+            (1, Some(other)) => request = other.request.clone().cancellation(),
             (2 | 3, _) => {
                 let era = self.world.entry_count(request.key.submitter).resident.era;
                 request.key.id = era.bind(request.key.id);

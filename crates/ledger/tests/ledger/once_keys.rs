@@ -38,17 +38,17 @@ impl World {
             .map(|it| it.1)
     }
 
-    /// Withdrawals that take these lines of a name.
+    /// Cancellations that take these lines of a name.
     pub fn openings(
         &mut self,
         once: Once,
         lines: impl IntoIterator<Item = u64>,
     ) -> Vec<SignedRequest> {
-        let mut withdrawal = |line| {
+        let mut cancellation = |line| {
             let request = self.request(action("0:0=1 -> 0:1=1"));
-            request.with_once(Once { line, ..once }).withdrawal().into()
+            request.with_once(Once { line, ..once }).cancellation().into()
         };
-        lines.into_iter().map(&mut withdrawal).collect()
+        lines.into_iter().map(&mut cancellation).collect()
     }
 
     /// Lets so many seconds pass at home, a block for each.
@@ -129,9 +129,9 @@ fn an_undecided_holder_is_never_replaced_and_its_abort_is_recorded() {
 }
 
 #[test]
-fn a_withdrawal_and_a_late_request_take_their_keys() {
+fn a_cancellation_and_a_late_request_take_their_keys() {
     play(
-        "sign a 0:0=5 -> 0:1=5 \n once a rent \n withdraw a \n submit a
+        "sign a 0:0=5 -> 0:1=5 \n once a rent \n cancel a \n submit a
         expect a expired at leg 0
         sign b 0:0=5 -> 0:1=5 \n once b rent \n submit b
         expect b void: held by a
@@ -147,7 +147,7 @@ fn a_losing_attempt_is_void_and_never_aborted_whatever_else_is_wrong_with_it() {
     play(
         "sign a 0:0=100 -> 0:1=100 \n once a rent
         sign poor 0:0=100 -> 0:1=100 \n once poor rent
-        sign late 0:0=1 -> 0:1=1 \n once late rent \n withdraw late
+        sign late 0:0=1 -> 0:1=1 \n once late rent \n cancel late
         submit a poor late
         expect poor void: held by a
         expect late void: held by a",
@@ -157,8 +157,8 @@ fn a_losing_attempt_is_void_and_never_aborted_whatever_else_is_wrong_with_it() {
 #[test]
 fn a_new_opening_voids_the_lines_of_the_one_before() {
     play(
-        "sign first 0:0=1 -> 0:1=1 \n once first wages \n withdraw first
-        sign second 0:0=1 -> 0:1=1 \n once second wages after first \n withdraw second
+        "sign first 0:0=1 -> 0:1=1 \n once first wages \n cancel first
+        sign second 0:0=1 -> 0:1=1 \n once second wages after first \n cancel second
         sign early 0:0=2 -> 0:1=2 \n once early wages line 1 under first
         sign paid 0:0=4 -> 0:1=4 \n once paid wages line 1 under first
         sign delayed 0:0=8 -> 0:1=8 \n once delayed wages line 2 under first

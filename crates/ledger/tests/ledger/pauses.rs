@@ -4,6 +4,7 @@
 
 use std::sync::Arc;
 
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::{
     Amendment, Change, CooperativeId, Fence, Message, Pausing, ShardId, Signed, Step,
 };
@@ -66,7 +67,7 @@ impl World {
 }
 
 #[test]
-fn a_pause_holds_back_just_the_requests_that_name_the_cooperative_and_no_withdrawal() {
+fn a_pause_holds_back_just_the_requests_that_name_the_cooperative_and_no_cancellation() {
     let mut world = copied();
     world.begin_pause().play(
         "
@@ -77,7 +78,7 @@ fn a_pause_holds_back_just_the_requests_that_name_the_cooperative_and_no_withdra
         send shared 2:2=5 1:2=5 -> 0:2=10
         send change freeze 1:3
         sign ended 1:4=5 -> 0:4=5
-        withdraw ended
+        cancel ended
         submit ended
         send other 4:0=5 -> 0:0=5
         sign pledged 0:5=5 4:5=5 -> 2:5=10
@@ -166,6 +167,28 @@ fn only_the_source_times_out_and_it_rests_before_it_tries_again() {
     world.play("wait 100").begin_pause().end_move().aftermath();
 }
 
+/// Shard 0 is away for five seconds. As it comes back, the move may be offered, and then a transfer that has waited for it.
+fn pay_just_after_an_outage(offers_move: bool) {
+    let mut world = copied();
+    world.play("send - 1:0=5 -> 0:0=5 \n sign waited 0:1=5 -> 1:1=5");
+    (0..50).for_each(|_| _ = world.play("wait 100 \n block 1 2"));
+    world.play("settle");
+    assert!(!(offers_move && world.offer_move()));
+    world.play("settle \n submit waited \n settle \n expect waited committed");
+}
+
+#[test]
+fn a_transfer_that_has_waited_through_an_outage_starts_at_once() {
+    pay_just_after_an_outage(false);
+}
+
+/// Between distant sites such a transfer needs most of its ten seconds, and a move takes two more.
+#[test]
+#[known_issue(T66)]
+fn no_move_holds_back_a_transfer_that_has_waited_through_an_outage() {
+    pay_just_after_an_outage(true);
+}
+
 #[test]
 fn a_source_whose_blocks_are_slow_waits_longer_but_never_over_three_seconds() {
     let mut world = copied();
@@ -217,7 +240,7 @@ fn nothing_that_names_the_cooperative_starts_until_it_has_arrived() {
         send b 4:0=5 -> 1:0=5
         send c 2:0=5 -> 1:0=5
         sign ended 1:4=5 -> 0:4=5
-        withdraw ended
+        cancel ended
         submit ended
         deliver 0>2 2>0 1>2 2>1
         expect a undecided
@@ -269,7 +292,7 @@ fn a_vote_from_an_earlier_stay_covers_no_account_that_has_closed_since() {
     let mut world = copied();
     world.finish_move(1).play("send - 1:0=100 -> 1:1=100 \n send - close 1:0 \n settle");
     world.copy(1, 1).commit_move(1).follow_move(2);
-    // The first shard's new vote must wait for the answer to this withdrawal.
+    // The first shard's new vote must wait for the answer to this cancellation.
     world.play("send - freeze 4:0 \n deliver 2>1 1>0 \n send a 0:0=5 -> 1:0=5 \n settle");
     world.play("expect a account_closed at leg 1").aftermath();
 }

@@ -95,13 +95,13 @@ fn a_release_that_follows_an_abort_frees_nothing_twice() {
 }
 
 #[test]
-fn home_releases_a_pledge_whose_id_went_to_another_body_or_was_withdrawn() {
+fn home_releases_a_pledge_whose_id_went_to_another_body_or_was_cancelled() {
     let mut world = World::new();
     world.play("sign a 0:0=10 1:0=60 -> 0:1=70 \n sign b 0:0=10 1:1=60 -> 0:1=70");
     let mut other = world.signed("0:0=10 1:0=30 -> 0:1=40").request;
     other.key = world.named["a"].request.key;
-    let withdrawal = world.named["b"].request.clone().withdrawal();
-    world.submit(&[world.sign(other), world.sign(withdrawal)]);
+    let cancellation = world.named["b"].request.clone().cancellation();
+    world.submit(&[world.sign(other), world.sign(cancellation)]);
     world.play("preview a \n preview b \n deliver 1>0 \n expect a undecided \n settle");
     world.play("expect 1:0 has 70 \n expect 1:1 has 100").aftermath();
 }

@@ -86,7 +86,7 @@ fn only_the_present_agents_consent_to_that_very_request_counts() {
             send(world, SignedRequest { request, ..signed.clone() }),
             Err(Reason::NotSigned)
         );
-        assert_eq!(send(world, signed.request.withdrawal().into()), Err(Reason::Expired));
+        assert_eq!(send(world, signed.request.cancellation().into()), Err(Reason::Expired));
     }
     world.amend(ALL, Change::Agent { key: key(AGENT + 1).public() });
     assert_eq!(run(world, AGENT, Transfer::issue(leg(1))), Err(Reason::NotSigned));

@@ -22,7 +22,7 @@ use crate::{
 const SIGNING: Domain = Domain::new("tallyport signing");
 const FRAMES: Domain = Domain::new("tallyport frames");
 
-/// All of one final block's decisions: the unit in which history is kept and refilled.
+/// All of one final block's decisions: the unit in which history is kept and backfilled.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct BlockDecisions {
     /// Proof that the block is final.

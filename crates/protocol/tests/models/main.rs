@@ -1,4 +1,4 @@
-//! Model checks of the races in [format 2](../../../../journal/format-2.md), of [once-keys](../../../../journal/once-keys.md) and of [moves](../../../../journal/pausing-for-a-move.md).
+//! Model checks of the races in [format 2](../../../../journal/decisions/format-2.md), of [once-keys](../../../../journal/decisions/once-keys.md) and of [moves](../../../../journal/decisions/pausing-for-a-move.md).
 //!
 //! These check their rules, and none of our code. Each model has **twins** that break one rule, and
 //! the checker must find the harm in each. Otherwise a model could pass by allowing nothing.

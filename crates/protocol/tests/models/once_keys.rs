@@ -228,7 +228,7 @@ impl Model for Payrolls {
         match event {
             Event::Step(number) => self.step(&mut next, number)?,
             Event::Arrive(number, key) => {
-                // An opening is a withdrawal.
+                // An opening is a cancellation.
                 let fate = if key == 0 { Fate::Aborted } else { Fate::Undecided };
                 next.home.admit(next.runs[number].sent[key].take()?, fate, self.0);
             }

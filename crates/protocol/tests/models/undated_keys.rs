@@ -1,7 +1,7 @@
 //! An idempotency key with no date, which callers repeat at rival gateways, with either of two bodies.
 //!
 //! A call may be killed at any step, which is like never taking the next. Its attempt may reach home at any later time, or never.
-//! Time passes in periods that are longer than any call, and an attempt that outlives its period arrives as a withdrawal. The
+//! Time passes in periods that are longer than any call, and an attempt that outlives its period arrives as a cancellation. The
 //! callers stop when the latest date that they were told has come, or else when the first call's has.
 
 use stateright::{Model, Property};

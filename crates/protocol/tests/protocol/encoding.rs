@@ -3,7 +3,7 @@
 use tallyport_protocol::{
     AccountId, Batch, CooperativeId, Digest, Frame, Item, Message, OnceKey, OnceName, OnceRange,
     OnceTable, RequestId, RequestKey, ShardId, Signature, Ticket, decode, decode_within, encode,
-    wire::{EntriesRequest, ToReplica},
+    wire::{EntriesRequest, ToReplica, TrailRequest},
 };
 
 #[test]
@@ -70,6 +70,10 @@ fn reads_are_told_from_a_payers_messages_without_decoding() {
             EntriesRequest { series, after: 0, until: 1, wait: false, sequels: 0 },
         ),
         ToReplica::AttestAbsence(1, key),
+        ToReplica::Trail(
+            1,
+            TrailRequest { cooperative: key.submitter, newest: 1, after: 0, most: 1 },
+        ),
     ];
     let others = [
         ToReplica::Frames(Vec::new()),

@@ -91,7 +91,7 @@ fn nominate(index: u8, key: PublicKey) -> Change {
     }
 }
 
-/// For the nominee with key `40 + index`.
+/// For the learner with key `40 + index`.
 fn seat(index: u8) -> Change {
     Change::Seat { seat: ShardId(1).replica(index), key: public(40 + u64::from(index)) }
 }
@@ -99,7 +99,7 @@ fn seat(index: u8) -> Change {
 const PACING: Pacing =
     Pacing { block_interval_ms: 60, heartbeat_ms: 210, leader_timeout_ms: 280, round_trip_ms: 20 };
 
-/// Epochs 1 and 2. Seats 1-0 and 1-1 get nominees in the first, and 1-0 changes hands in the second.
+/// Epochs 1 and 2. Seats 1-0 and 1-1 get learners in the first, and 1-0 changes hands in the second.
 fn seated(plain: &Mint) -> [Mint; 2] {
     let zeroth = chartered(plain).network;
     let changes = vec![

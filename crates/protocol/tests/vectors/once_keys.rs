@@ -112,8 +112,8 @@ fn generate() -> Value {
     );
     cases.valid("sealed names and a once-key", &mint.commit(sealed(single(), 1).with_once(PLAIN)));
     let expired = Outcome::Aborted { reason: Reason::Expired, leg: 0 };
-    let withdrawal = crossing().with_once(PLAIN).withdrawal();
-    cases.valid("a withdrawal that holds its key", &mint.decide(withdrawal, expired, HOME));
+    let cancellation = crossing().with_once(PLAIN).cancellation();
+    cases.valid("a withdrawal that holds its key", &mint.decide(cancellation, expired, HOME));
     for why in [Void::TooOld, Void::TooFar, Void::Superseded, Void::Full] {
         cases.valid(&format!("void: {why}"), &void(why));
     }

@@ -1,19 +1,19 @@
-//! What inputs cost a replica, in legs executed. It is their weight, but that a withdrawal's legs are only read.
+//! What inputs cost a replica, in legs executed. It is their weight, but that a cancellation's legs are only read.
 
 use tallyport_protocol::{Frame, Inputs};
 
-/// A withdrawal costs an eighth of a leg for each of its legs, and half a leg for its decision.
-/// `journal/a-lapse-ends-in-an-abort.md` has the measurement.
+/// A cancellation costs an eighth of a leg for each of its legs, and half a leg for its decision.
+/// `journal/decisions/a-lapse-ends-in-an-abort.md` has the measurement.
 const PARTS: u32 = 8;
 const DECISION_PARTS: u32 = 4;
 
-pub(crate) fn withdraws(frame: &Frame) -> bool {
-    frame.requests().all(|signed| signed.request.is_withdrawal())
+pub(crate) fn cancels(frame: &Frame) -> bool {
+    frame.requests().all(|signed| signed.request.is_cancellation())
 }
 
 /// How much of a frame's weight is one leg of work.
 pub(crate) fn weight_per_leg(frame: &Frame) -> u32 {
-    if !withdraws(frame) {
+    if !cancels(frame) {
         return 1;
     }
     // An unchecked frame may be empty, or of any weight.

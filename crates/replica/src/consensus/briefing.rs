@@ -16,6 +16,7 @@ use crate::{
     messages::{EncodedPlan, PeerMessage, Post},
 };
 
+/// For how long a follower whose MACs have failed is sent whole proofs without asking.
 const WHOLE_FOR: Duration = Duration::from_secs(3_600);
 
 #[derive(Default)]

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use tallyport_protocol::{Evidence, Header, SliceProof, leaders};
 
-use super::{Consensus, Context};
+use super::{Consensus, Context, Engine};
 use crate::{
     Plan,
     chain::{LOOKAHEAD, Speculated, work::work_of},
@@ -25,7 +25,7 @@ impl Consensus {
             if let Some(draft) = cx.chain.speculate(&plan, &cx.host.tag_keys, cx.rng, overhear) {
                 let weight = work_of(&plan.inputs);
                 clock.worked(weight, 0);
-                cx.pacemaker.executed(peer, weight, clock.elapsed() - began);
+                cx.pacemaker.executed(weight, clock.elapsed() - began);
                 done = Some(Speculated::new(draft, weight));
             }
         }
@@ -49,7 +49,7 @@ impl Consensus {
     }
 
     pub fn on_proposal(&self, cx: &mut Context<'_>, peer: u8, header: Header) {
-        let view = header.view;
+        let (view, parent) = (header.view, header.parent);
         cx.pacemaker.heard_proposal(peer);
         let added = cx.chain.add_header(peer, header, self.view, cx.host.clock.elapsed());
         let Some(digest) = added else { return };
@@ -58,11 +58,13 @@ impl Consensus {
             cx.post.to_peers([peer], &PeerMessage::WantChain(cx.chain.tip().height));
         }
         // What is left to do starts now, while the leader's vote is on its way to its disk.
+        // An early block whose parent has failed stays out of the log, or the second could not replace it.
         if view <= self.view + LOOKAHEAD
             && !cx.pacemaker.bars(view)
             && cx.validate(digest) == Some(true)
             && view == self.view
             && cx.chain.has_logged_parent(&digest)
+            && self.engine.as_ref().and_then(Engine::best_parent) == Some(parent)
         {
             cx.chain.log_proposal(digest, cx.storage.log());
         }

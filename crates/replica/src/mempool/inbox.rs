@@ -21,6 +21,7 @@ use crate::{
     pacemaker::Schedule,
 };
 
+/// For how long the sender of a false slice is suspected.
 const SUSPICION: Duration = Duration::from_secs(120);
 
 /// The longest frame whose slice is kept unchecked. A forgery that claims to be far ahead is never

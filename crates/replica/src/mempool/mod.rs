@@ -50,7 +50,7 @@ pub(crate) struct Mempool {
     pub steps: steps::Steps,
     previews: previews::Incoming,
     outgoing_previews: previews::Outgoing,
-    /// The nonce of each peer that waits to rejoin, and of each nominee that has started.
+    /// The nonce of each peer that waits to rejoin, and of each learner that has started.
     nonces: [Option<Nonce>; CONTACTS],
     /// The first view whose inputs are not known to be chosen, and since when that is so.
     open_view: (u64, Duration),

@@ -4,7 +4,7 @@
 //! dropped, and one that no block takes is dropped at its deadline. Either way its attempts lapse.
 //!
 //! A queue has *lanes* that are bounded apart: one for each way that a frame can come, and as many again for
-//! withdrawals. So no lying peer crowds out a cooperative's own frames, and no flood its withdrawals.
+//! cancellations. So no lying peer crowds out a cooperative's own frames, and no flood its cancellations.
 //!
 //! Signatures are checked by the leader, all at once. Whoever has spoiled such a batch is a *suspect* for a
 //! while, and its frames are checked as they arrive, at its own expense.
@@ -14,7 +14,7 @@ use std::{
     time::Duration,
 };
 
-use crate::chain::work::withdraws;
+use crate::chain::work::cancels;
 use tallyport_ledger::Branch;
 use tallyport_protocol::{
     CooperativeId, Frame, Item, Network, PublicKey, RequestId, wire::Hindrance,
@@ -47,7 +47,7 @@ pub(super) struct Queues {
 
 #[derive(Default)]
 struct Queue {
-    /// By the way, and whether it is for withdrawals.
+    /// By the way, and whether it is for cancellations.
     lanes: BTreeMap<(Via, bool), Lane>,
     suspect_until: Duration,
     /// The key that its cooperative had when a frame last came.
@@ -102,14 +102,14 @@ impl Queues {
         Self { queues: BTreeMap::new(), bound, suspects: BTreeMap::new() }
     }
 
-    /// The weight of the frames that a cooperative's clients have left here, of withdrawals or of others.
-    pub fn backlog(&self, cooperative: CooperativeId, withdraws: bool) -> u32 {
+    /// The weight of the frames that a cooperative's clients have left here, of cancellations or of others.
+    pub fn backlog(&self, cooperative: CooperativeId, cancels: bool) -> u32 {
         let lane =
-            self.queues.get(&cooperative).and_then(|it| it.lanes.get(&(Via::Client, withdraws)));
+            self.queues.get(&cooperative).and_then(|it| it.lanes.get(&(Via::Client, cancels)));
         lane.map_or(0, |lane| lane.weight)
     }
 
-    /// Whether any more of its clients' frames would be dropped, but for withdrawals.
+    /// Whether any more of its clients' frames would be dropped, but for cancellations.
     pub fn is_full(&self, cooperative: CooperativeId) -> bool {
         self.backlog(cooperative, false) >= self.bound
     }
@@ -118,7 +118,7 @@ impl Queues {
     /// frame would never find room in a lane that is small, or that light ones keep nearly full.
     pub fn insert(&mut self, via: Via, frame: Frame, now: Duration) -> Arrival {
         let queue = self.queues.entry(frame.submitter).or_default();
-        let lane = queue.lanes.entry((via, withdraws(&frame))).or_default();
+        let lane = queue.lanes.entry((via, cancels(&frame))).or_default();
         if lane.weight >= self.bound {
             return Arrival::Dropped;
         }
@@ -151,7 +151,7 @@ impl Queues {
         lanes.flat_map(|lane| lane.frames.values()).map(|(frame, _)| frame)
     }
 
-    /// Each cooperative's frames, in the order in which they are served. Withdrawals go first, and then the oldest.
+    /// Each cooperative's frames, in the order in which they are served. Cancellations go first, and then the oldest.
     pub fn lines(&self) -> Vec<impl Iterator<Item = (Via, &Frame)>> {
         self.queues.values().filter(|queue| !queue.lanes.is_empty()).map(Queue::line).collect()
     }
@@ -231,9 +231,9 @@ impl Queues {
 
 impl Queue {
     fn line(&self) -> impl Iterator<Item = (Via, &Frame)> {
-        let frames = self.lanes.iter().flat_map(|(&(via, withdraws), lane)| {
+        let frames = self.lanes.iter().flat_map(|(&(via, cancels), lane)| {
             lane.frames.values().map(move |(frame, _)| {
-                ((!withdraws, first_id(frame).map_or(0, |id| id.time_ms()), via), frame)
+                ((!cancels, first_id(frame).map_or(0, |id| id.time_ms()), via), frame)
             })
         });
         let mut frames = Vec::from_iter(frames);

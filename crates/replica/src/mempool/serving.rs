@@ -1,7 +1,7 @@
 //! Which of the waiting requests go into a block.
 //!
 //! 1. One cooperative, another in each view, goes first with one frame. So a heavy request fits some block.
-//! 2. Withdrawals have some room of their own. A heavy cooperative's could not all be aborted in time within an equal share.
+//! 2. Cancellations have some room of their own. A heavy cooperative's could not all be aborted in time within an equal share.
 //! 3. Then goes whichever would have had the least of the block after its next frame. So a light cooperative
 //!    gets all that it asks for, and the heavy ones share the rest equally. A frame counts here as no more than an equal part of the
 //!    block, and large frames go first in turn. Otherwise small frames could keep a large one out for good.
@@ -15,7 +15,7 @@ use tallyport_ledger::Forecast;
 use tallyport_protocol::{Frame, MAX_LEGS, Network, Places, Request, RequestId};
 
 use super::{Via, queues::first_id};
-use crate::chain::work::{weight_per_leg, withdraws};
+use crate::chain::work::{cancels, weight_per_leg};
 
 /// A cooperative gets no more of a block once its frames there [cost](Pick::cost) this, given the block's room and the
 /// time since its parent. Without it one flood would fill every block, and have them follow each other without a pause.
@@ -27,7 +27,9 @@ pub(super) fn share(room: u32, since_ms: u64) -> u32 {
 
 /// About 100,000 transfers a second.
 const SHARE_PER_MS: u64 = 250;
+/// The weight of a block that one cooperative must leave to the others.
 const KEPT_FOR_OTHERS: u32 = 10_000;
+/// The weight that a cooperative may have in any block, however soon that follows the last.
 const LEAST_SHARE: u32 = 4 * MAX_LEGS as u32;
 
 /// What a frame's signature costs a leader, and a co-signature every replica, in legs.
@@ -99,12 +101,12 @@ struct Line<'a, Frames: Iterator> {
 }
 
 impl<'a> Serving<'a> {
-    /// Chooses about `room` of weight for the block of `view` and some more `for_withdrawals`, never more than `limit`, and about a `share` at most of one cooperative's.
+    /// Chooses about `room` of weight for the block of `view` and some more `for_cancellations`, never more than `limit`, and about a `share` at most of one cooperative's.
     pub fn new(
         lines: Vec<impl Iterator<Item = (Via, &'a Frame)>>,
         (forecast, is_wanted): (Forecast<'a>, &'a dyn Fn(&Request) -> bool),
         view: u64,
-        [mut room, mut for_withdrawals, limit, share]: [u32; 4],
+        [mut room, mut for_cancellations, limit, share]: [u32; 4],
     ) -> Self {
         let (picks, unserved, is_full, stayed) = Default::default();
         let mut this = Self { forecast, is_wanted, limit, picks, unserved, is_full, stayed };
@@ -124,7 +126,7 @@ impl<'a> Serving<'a> {
         while this.picks.is_empty() && this.serve(&mut lines[0], &mut half, room) {}
         room = room / 2 + half;
 
-        this.share_out(&mut lines, &mut for_withdrawals, share, withdraws);
+        this.share_out(&mut lines, &mut for_cancellations, share, cancels);
         this.share_out(&mut lines, &mut room, share, |_| true);
         this.picks.sort_by_key(|pick| (pick.frame.start_by_ms, first_id(pick.frame)));
         this.give_turns(lines.into_iter().filter_map(|line| line.claim).collect());

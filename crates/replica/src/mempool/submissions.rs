@@ -8,7 +8,7 @@ use tallyport_protocol::{CooperativeId, Frame, RequestKey, wire::MAX_ITEMS};
 
 use super::{Mempool, Via, are_signed, queues::Arrival};
 use crate::{
-    chain::work::withdraws,
+    chain::work::cancels,
     host::Host,
     messages::{Envelope, PeerMessage},
     pacemaker::Schedule,
@@ -29,7 +29,7 @@ pub(crate) struct Submitted {
 }
 
 impl Mempool {
-    /// Whether all frames of these cooperatives' clients would be dropped, but for withdrawals.
+    /// Whether all frames of these cooperatives' clients would be dropped, but for cancellations.
     pub fn is_full_for(&self, cooperatives: &BTreeSet<CooperativeId>) -> bool {
         !cooperatives.is_empty() && cooperatives.iter().all(|&it| self.queues.is_full(it))
     }
@@ -61,7 +61,7 @@ impl Mempool {
             // What must queue gains nothing by being with the next proposer too, unless views
             // are so slow that it could wait many seconds for our own turn.
             let is_urgent =
-                is_lagging || self.queues.backlog(frame.submitter, withdraws(&frame)) <= turn;
+                is_lagging || self.queues.backlog(frame.submitter, cancels(&frame)) <= turn;
             let copy = (proposers.is_some() && is_urgent).then(|| frame.clone());
             let co_paid = frame.requests().filter(|it| is_urgent && !it.signatures.is_empty());
             let co_paid = Vec::from_iter(co_paid.cloned());

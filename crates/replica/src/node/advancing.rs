@@ -184,7 +184,7 @@ impl Node {
         self.post.deliver(self.pacemaker.retell_clock(&*self.host.clock, now));
         self.admission.allow_for_waits(self.pacemaker.pace().leeway());
         let pace = self.pacemaker.pace();
-        self.relay.allow_for_lag(pace.leeway() + pace.drag() * 3 / 2);
+        self.relay.allow_for_lag(pace.leeway() + pace.slowdown() * 3 / 2);
         self.with_service(|service, cx| {
             service.answer_waiting(cx);
             service.resume_lookups(cx);

@@ -109,6 +109,11 @@ impl Node {
             {
                 self.with_service(|it, cx| it.on_entries(cx, client, serial, request));
             }
+            ToReplica::Trail(serial, request)
+                if is_voting && rights.may_read(request.cooperative) =>
+            {
+                self.with_service(|it, cx| it.on_trail(cx, client, serial, request));
+            }
             ToReplica::Read { serial, .. }
             | ToReplica::List { serial, .. }
             | ToReplica::OnceKeys { serial, .. }
@@ -116,6 +121,7 @@ impl Node {
             | ToReplica::Jumps(serial, _)
             | ToReplica::Snapshot(serial, _)
             | ToReplica::Entries(serial, _)
+            | ToReplica::Trail(serial, _)
             | ToReplica::Block(serial, _) => {
                 self.decline(client, serial, if is_voting { "not_permitted" } else { "not_voting" })
             }

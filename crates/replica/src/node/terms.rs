@@ -2,8 +2,8 @@
 //!
 //! | A replica that is | Until the term's last block is final | From then on |
 //! |---|---|---|
-//! | Staying | Votes, and serves the nominee | Votes in a new engine, and takes the nominee for the seat's holder |
-//! | The nominee | Fetches final blocks, gets its nonce into one, and says when it is ready | Votes, by that nonce |
+//! | Staying | Votes, and serves the learner | Votes in a new engine, and takes the learner for the seat's holder |
+//! | The learner | Fetches final blocks, gets its nonce into one, and says when it is ready | Votes, by that nonce |
 //! | Leaving | Votes, even if other shards have its successor already | Shows the ending to its peers, and stops at the next term's first final block |
 //!
 //! A replica that has missed the ending learns of it from [`PeerMessage::Final`]. Its peers repeat that on every
@@ -23,7 +23,7 @@ use crate::{
 
 const REMINDER: Duration = Duration::from_secs(1);
 
-/// A nominee is level if it is at most so many views behind. Its word for that counts for [`REMINDER`].
+/// A learner is level if it is at most so many views behind. Its word for that counts for [`REMINDER`].
 const LEVEL_VIEWS: u64 = 64;
 
 /// The term that the parts have been told of.
@@ -34,7 +34,7 @@ pub(super) struct Term {
     /// The epoch, whether that is proved, the count of rekeys and the term that the links go by. That term is a later one while the chain is behind.
     linked: Option<(u32, bool, u32, u64)>,
     reminded: Duration,
-    /// Until when each seat's nominee counts as ready.
+    /// Until when each seat's learner counts as ready.
     ready_until: [Duration; REPLICAS],
 }
 
@@ -45,7 +45,7 @@ impl Term {
         Self { first_view, is_seated: host.is_seated_in(first_view), linked, reminded, ready_until }
     }
 
-    /// A bit for each seat whose nominee is ready.
+    /// A bit for each seat whose learner is ready.
     pub fn ready_nominees(&self, now: Duration) -> u8 {
         (0..)
             .zip(self.ready_until)
@@ -123,13 +123,11 @@ impl Node {
         if network.term_epoch(me.shard) > 0 && is_due {
             self.term.reminded = now;
             self.show_term(me.shard.replicas().chain(self.successors()));
-            // Nobody reminds one that is leaving, and none of the holders that it knows may be left.
-            if network.replica_with_key(&self.host.key).is_none() {
-                let epoch = PeerMessage::Epoch(network.proved().epoch());
-                self.post.to_peers(self.successors().map(|it| it.index), &epoch);
-            }
+            // A learner may not know of this term. And a replica that is leaving may know none of the holders that are left.
+            let epoch = PeerMessage::Epoch(network.proved().epoch());
+            self.post.to_peers(self.successors().map(|it| it.index), &epoch);
         }
-        // The last holder of a stretch of history may be the next to go, so a nominee must have all of it.
+        // The last holder of a stretch of history may be the next to go, so a learner must have all of it.
         let is_whole =
             || !self.storage.has_amnesia() && self.storage.health().missing_segments == 0;
         if !self.term.is_seated && self.sync.is_past_lost_votes() && is_whole() {
@@ -190,7 +188,7 @@ impl Node {
         let then = network.at(term::epoch_of_view(self.chain.latest_final_view()));
         let [holder, latest] =
             [then.unwrap_or(network), network].map(|it| it.replica(seat).map(|it| it.key));
-        network.nominee(seat).is_some() || holder != latest
+        network.learner(seat).is_some() || holder != latest
     }
 
     /// Takes a message from a seat's guest. Returns whether it is to be handled like a peer's.

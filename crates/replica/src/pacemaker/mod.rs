@@ -100,7 +100,7 @@ impl Pacemaker {
     pub fn seated(&mut self, index: u8, now: Duration) {
         self.reputation.bench.forgive(index);
         if index == self.me.index {
-            // A nominee hears links close, and no vote by which their peers are back.
+            // A learner hears links close, and no vote by which their peers are back.
             self.timer = Timer::new(self.me, self.network.timing());
         }
         self.peer_is_rejoining(now);
@@ -138,8 +138,8 @@ impl Pacemaker {
     }
 
     /// Notes how long another leader's block took to execute here.
-    pub fn executed(&mut self, leader: u8, weight: u32, took: Duration) {
-        self.pace.executed(leader, weight, took);
+    pub fn executed(&mut self, weight: u32, took: Duration) {
+        self.pace.executed(weight, took);
     }
 
     /// Notes how long our vote to finalize took to bring a certificate.

@@ -32,7 +32,7 @@ fn play(paragraph: &str) {
                 let (count, took_ms) = (numbers.next().unwrap(), numbers.next().unwrap());
                 for _ in 0..count {
                     for peer in numbers.clone().map(|it| it as u8) {
-                        timer.heard(peer, timer.view(), true, now);
+                        timer.heard(peer, timer.view(), true, false, now);
                         timer.heard_proposal(peer);
                     }
                     now = timer.entered + Duration::from_millis(took_ms);
@@ -45,14 +45,16 @@ fn play(paragraph: &str) {
             "waits" | "times-out" | "nullifies" => {
                 for peer in numbers.map(|it| it as u8) {
                     let (view, is_out_of_time) = (timer.view(), word == "times-out");
-                    timer.heard(peer, view, true, now);
+                    timer.heard(peer, view, true, word != "waits", now);
                     match word {
                         "nullifies" => timer.heard_nullify(peer, view, now),
                         _ => timer.heard_waiting(peer, Waiting { view, is_out_of_time }, now),
                     }
                 }
             }
-            "lags" => numbers.for_each(|peer| timer.heard(peer as u8, timer.view() - 5, true, now)),
+            "lags" => {
+                numbers.for_each(|peer| timer.heard(peer as u8, timer.view() - 5, true, false, now))
+            }
             "hangs-up" => numbers.for_each(|peer| timer.hung_up(peer as u8)),
             "broadcast" => timer.retime(&Timing { voting: Voting::Broadcast, ..Timing::local(1) }),
             "begun" => facts.block = Proposal::Begun,

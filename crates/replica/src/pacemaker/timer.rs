@@ -98,7 +98,7 @@ struct Peer {
     quit_in: u64,
     /// When it was first heard to be out of time, in the view in which it last was.
     timed_out_at: Duration,
-    /// Whether its link has closed, or it has let its turn pass in silence, and it has not been heard since.
+    /// Whether its link has closed, or it has let its turn pass in silence, and it has not been [heard](Timer::heard) since.
     is_gone: bool,
     /// Whether its link has closed, and no word has come from it since, however old.
     has_hung_up: bool,
@@ -107,6 +107,11 @@ struct Peer {
 }
 
 impl Peer {
+    /// Whether nothing that has been heard of it is of this view, or of the few before.
+    fn lags(&self, view: u64) -> bool {
+        self.level_in + (FAULTS as u64) < view
+    }
+
     fn time_out(&mut self, view: u64, now: Duration) {
         if self.timed_out_in != view {
             (self.timed_out_in, self.timed_out_at) = (view, now);
@@ -152,14 +157,19 @@ impl Timer {
         if is_hopeless && self.count(|peer| peer.has_won) > 0 {
             return self.entered;
         }
+        let is_distant = self.timing.voting == Voting::Broadcast;
         let wait = match facts.block {
             _ if facts.standing == Standing::Opposed => return self.entered,
             Proposal::Missing if facts.standing == Standing::Benched => return self.entered,
             // A correct peer has had a wait that is known to do, so a replica that came late need not begin its own.
             Proposal::Missing if has_one_waited && self.is_wait_proven() => return self.entered,
-            Proposal::Missing if self.is_behind(self.leader()) => wait - slack * 3 / 4,
+            // Between sites the next leader then keeps its slot. One that was only slow has the whole wait in its next turn.
+            Proposal::Missing if is_distant && self.leader().has_won => {
+                if self.is_silent(self.leader()) { slack / 2 } else { wait - slack * 2 / 3 }
+            }
             Proposal::Missing => wait,
-            _ if !self.leader().has_won => wait,
+            // The margin is for checking and executing a block. Between sites, our vote shows that to be done.
+            _ if !self.leader().has_won || (is_distant && self.voted_in == self.view) => wait,
             _ => wait + wait.min(MARGIN),
         };
         let shares = self.peers.iter().enumerate().filter_map(|(index, peer)| {
@@ -211,6 +221,11 @@ impl Timer {
         others.filter(|(_, peer)| is_so(peer)).count()
     }
 
+    /// Whether this peer has voted in none of the last few views, which only broadcast votes show.
+    fn is_silent(&self, peer: &Peer) -> bool {
+        self.timing.voting == Voting::Broadcast && peer.lags(self.view)
+    }
+
     /// Whether some correct leader's last turn made do with the wait.
     fn is_wait_proven(&self) -> bool {
         self.count(|peer| peer.has_won) > FAULTS
@@ -219,14 +234,6 @@ impl Timer {
     /// Whether a block of this peer's has come within the last rotation.
     fn has_proposed(&self, peer: &Peer) -> bool {
         peer.proposed_in + REPLICAS as u64 >= self.view
-    }
-
-    /// Whether a quorum has voted in a later view than this peer, which only broadcast votes show. Liars can bring that
-    /// about, so it is held against a leader only if its last turn was a good one.
-    fn is_behind(&self, peer: &Peer) -> bool {
-        self.timing.voting == Voting::Broadcast
-            && peer.has_won
-            && self.count(|other| other.level_in > peer.level_in) >= QUORUM - 1
     }
 }
 
@@ -296,13 +303,18 @@ impl Timer {
 
     /// Notes that a peer has voted, or waits, in `view`. One that is far behind is not ready to lead.
     /// But if more than f are gone, the views may be racing ahead of their votes only because they are skipped.
-    pub fn heard(&mut self, peer: u8, view: u64, can_vote: bool, now: Duration) {
+    ///
+    /// One that is still fetching blocks keeps up with the views, and can only give them up. So a word that `gives_up`
+    /// does not show that a peer is back, while the shard does well without it.
+    pub fn heard(&mut self, peer: u8, view: u64, can_vote: bool, gives_up: bool, now: Duration) {
         assert_ne!(peer, self.me.index, "a replica does not hear itself");
         let can_be_spared = self.gone() <= FAULTS;
+        let is_no_proof =
+            gives_up && self.is_wait_proven() && now < self.entered + self.waits.wait();
         let peer = &mut self.peers[usize::from(peer)];
         peer.level_in = self.view.min(view.saturating_add(1)).max(peer.level_in);
         peer.has_hung_up = false;
-        peer.is_gone &= can_be_spared && peer.level_in + (FAULTS as u64) < self.view;
+        peer.is_gone &= can_be_spared && (is_no_proof || peer.lags(self.view));
         if view == self.view && can_vote {
             peer.present_since.get_or_insert(now);
         }
@@ -339,6 +351,11 @@ impl Timer {
     /// How many peers are gone.
     pub fn gone(&self) -> usize {
         self.count(|peer| peer.is_gone)
+    }
+
+    /// Whether a quorum cannot count on this peer. One that is silent is gone only once its turn has passed.
+    pub fn is_out(&self, peer: u8) -> bool {
+        self.is_gone(peer) || self.is_silent(&self.peers[usize::from(peer)])
     }
 
     pub fn is_gone(&self, peer: u8) -> bool {

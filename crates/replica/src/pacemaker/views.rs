@@ -4,7 +4,7 @@ use std::{mem, time::Duration};
 
 use itertools::Itertools;
 use tallyport_net::Clock;
-use tallyport_protocol::{FAULTS, Vote, VoteKind, leaders};
+use tallyport_protocol::{FAULTS, REPLICAS, Vote, VoteKind, leaders};
 
 use super::{
     Pacemaker, Progress, Verdict,
@@ -61,11 +61,13 @@ impl Pacemaker {
         if is_news && verdict != Verdict::GiveUp { Verdict::OutOfTime(now) } else { verdict }
     }
 
-    /// Whether the leader of `view` gets its turn. Peers that are gone take the bench's places, since a shard has only f faults.
+    /// Whether the leader of `view` gets its turn. Other peers that are out take the bench's places, since a shard has only f faults.
     fn standing(&self, view: u64) -> Standing {
-        let (leader, gone) = (leaders::leader(self.me.shard, view), self.timer.gone());
-        let benched = self.reputation.bench.leaders().filter(|&it| !self.timer.is_gone(it));
-        if leader == self.me.index || !benched.take(FAULTS.saturating_sub(gone)).contains(&leader) {
+        let leader = leaders::leader(self.me.shard, view);
+        let is_out = |peer| self.timer.is_gone(peer) || (peer != leader && self.timer.is_out(peer));
+        let places = FAULTS.saturating_sub((0..REPLICAS as u8).filter(|&it| is_out(it)).count());
+        let benched = self.reputation.bench.leaders().filter(|&it| !is_out(it));
+        if leader == self.me.index || !benched.take(places).contains(&leader) {
             return Standing::Good;
         }
         // Benches differ, and a replica that skips a leader alone makes its block wait for the slowest of the others.
@@ -167,14 +169,16 @@ impl Pacemaker {
     }
 
     pub fn heard_vote(&mut self, peer: u8, vote: &Vote, clock: &dyn Clock) {
-        self.timer.heard(peer, vote.view, !self.is_misdated(peer, clock), clock.elapsed());
-        if vote.kind == VoteKind::Nullify {
+        let (can_vote, gives_up) = (!self.is_misdated(peer, clock), vote.kind == VoteKind::Nullify);
+        self.timer.heard(peer, vote.view, can_vote, gives_up, clock.elapsed());
+        if gives_up {
             self.timer.heard_nullify(peer, vote.view, clock.elapsed());
         }
     }
 
     pub fn heard_waiting(&mut self, peer: u8, waiting: Waiting, clock: &dyn Clock) {
-        self.timer.heard(peer, waiting.view, !self.is_misdated(peer, clock), clock.elapsed());
+        let can_vote = !self.is_misdated(peer, clock);
+        self.timer.heard(peer, waiting.view, can_vote, waiting.is_out_of_time, clock.elapsed());
         self.timer.heard_waiting(peer, waiting, clock.elapsed());
     }
 

@@ -158,7 +158,7 @@ impl Folder {
             network.last_entry_of(&key.public()).map(|it| it.id).or(seat).ok_or_else(|| {
                 bad_file(
                     &path.join("key"),
-                    "this is not the key of any replica in the manifest, nor of a nominee",
+                    "this is not the key of any replica in the manifest, nor of a learner",
                 )
             })?;
         let parse_opening = |text: &str| OpeningBalances::from_csv(text.as_bytes());

@@ -25,7 +25,8 @@ use tallyport_archive::history::{Entries, History, Lookup, Reach};
 use tallyport_ledger::Decisions;
 use tallyport_net::{ClientId, Rights, Setbacks};
 use tallyport_protocol::{
-    AccountId, Certified, CooperativeId, Finality, Network, OnceRange, RequestKey, decode,
+    AccountId, Certified, CooperativeId, EntryProof, Finality, Network, OnceRange, RequestKey,
+    decode,
     wire::{MAX_ITEMS, Serial, ToClient},
 };
 use tallyport_store::Log;
@@ -86,6 +87,7 @@ pub(crate) struct Context<'a> {
 pub(crate) enum Finished {
     Searched(Search, Lookup),
     Read(Reading, Entries),
+    Followed(ClientId, Serial, Vec<EntryProof>),
 }
 
 struct Session {
@@ -269,6 +271,9 @@ impl Service {
         match finished {
             Finished::Searched(search, lookup) => self.searched(cx, search, lookup),
             Finished::Read(reading, entries) => self.entries_read(cx, reading, entries),
+            Finished::Followed(client, serial, proofs) => {
+                cx.post.to_client(client, &ToClient::Trail(serial, proofs));
+            }
         }
     }
 

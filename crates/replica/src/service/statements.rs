@@ -18,7 +18,7 @@ use tallyport_net::ClientId;
 use tallyport_protocol::{
     CountProof, Departure,
     catalog::Catalog,
-    wire::{ENTRIES_WAIT, EntriesRequest, Excerpt, Serial, ToClient},
+    wire::{ENTRIES_WAIT, EntriesRequest, Excerpt, Serial, ToClient, TrailRequest},
 };
 
 use super::{Context, Finished, Service};
@@ -71,6 +71,27 @@ impl Service {
         } else {
             cx.decline(client, serial, "too_many_questions");
         }
+    }
+
+    /// Takes a question for a trail that the client may read. Even the entries in memory are proved off the loop.
+    pub fn on_trail(
+        &self,
+        cx: &mut Context<'_>,
+        client: ClientId,
+        serial: Serial,
+        request: TrailRequest,
+    ) {
+        let Some(session) = self.sessions.get(&client) else { return };
+        let asker = Account::client(&session.rights, request.cooperative).for_history();
+        let Some(reach) =
+            [Reach::Store, Reach::Disk].into_iter().find(|&it| cx.has_room(asker, it))
+        else {
+            return cx.decline(client, serial, "over_share");
+        };
+        let (history, catalog) = (cx.history.clone(), cx.chain.ledger().catalog().clone());
+        cx.read_history(asker, reach, async move {
+            Finished::Followed(client, serial, history.trail(&catalog, request, reach).await)
+        });
     }
 
     /// Answers the questions whose entries have come or whose time is up.

@@ -6,7 +6,7 @@
 //! | `identity` | The shard's [signing id](Network::signing_id) or its latest resume, and the replica's id | Written again, unless the log or the history is another's |
 //! | `log*` | [`Record`]s: blocks, certificates, and the engine's journal | Amnesia |
 //! | `snapshot` | A certified header, and the state after it | Fetched from peers, or read again if it could not be |
-//! | `history*` | The newest segments of history | Read from the archive, or refilled from peers |
+//! | `history*` | The newest segments of history | Read from the archive, or backfilled from peers |
 //! | `handover`, `ending` | What [the upgrade](super::format_1) has left | The state is fetched from peers |
 //! | `equivocations` | The [proofs against peers](super::accusations) | Peers may have them too |
 //! | `jumps` | [Where the date has jumped](super::jumps) | Fetched from peers, or from the store |

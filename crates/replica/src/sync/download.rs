@@ -39,6 +39,7 @@ use crate::{
     messages::{Envelope, PeerMessage},
 };
 
+/// The time and the bytes that one peer gets for its snapshot, before another peer has its turn.
 const FIRST_TIME_BUDGET: Duration = Duration::from_secs(2);
 const FIRST_BYTE_BUDGET: u64 = 64 << 20;
 
@@ -57,6 +58,7 @@ const VOUCHING_TIME: Duration = Duration::from_secs(2);
 /// A snapshot seldom has more for an account.
 const ACCOUNT_BYTES: u64 = 12;
 
+/// The budgets double each time that three peers have been tried, up to 8 GiB and 256 s.
 const MAX_DOUBLINGS: u32 = 7;
 const _: () = assert!(FIRST_BYTE_BUDGET << MAX_DOUBLINGS == MAX_SNAPSHOT_BYTES);
 

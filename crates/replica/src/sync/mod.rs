@@ -10,15 +10,15 @@
 //! |---|---|
 //! | `blocks` | Blocks that were missed |
 //! | `download`, `exports` | Snapshots, to fetch and to serve |
-//! | `refill` | Gaps in the history |
+//! | `backfill` | Gaps in the history |
 //! | `rejoin`, `witnesses`, `leads` | When a replica that has started may vote |
 //! | `shown` | The final blocks that witnesses know of |
 
+mod backfill;
 mod blocks;
 mod download;
 mod exports;
 mod leads;
-mod refill;
 mod rejoin;
 mod shown;
 mod witnesses;
@@ -30,15 +30,15 @@ use tallyport_net::Peer;
 use tallyport_protocol::{REPLICAS, ReplicaId, wire::ChunkRequest};
 
 use self::{
-    blocks::Fetcher, download::Downloads, exports::Exports, refill::Refill, rejoin::Rejoin,
+    backfill::Backfill, blocks::Fetcher, download::Downloads, exports::Exports, rejoin::Rejoin,
     shown::Shown,
 };
 
 pub(crate) use self::{
+    backfill::{ask_for_history, next_want},
     blocks::{FinalBlock, are_forgeable, blocks_for},
     download::Sequel,
     exports::Exported,
-    refill::{ask_for_history, next_want},
     shown::{Showing, ask_for_amendments, is_current},
     witnesses::Witnesses,
 };
@@ -52,21 +52,21 @@ pub(crate) struct Synchronizer {
     fetcher: Fetcher,
     downloads: Downloads,
     exports: Exports,
-    refill: Refill,
+    backfill: Backfill,
     shown: Shown,
 }
 
 impl Synchronizer {
     /// `logged_view` is the latest view that the log knows of.
     pub fn new(logged_view: u64, host: &Host, rng: &mut impl Rng) -> Self {
-        let (fetcher, downloads, exports, refill, shown) = Default::default();
+        let (fetcher, downloads, exports, backfill, shown) = Default::default();
         Self {
             rejoin: Some(Rejoin::new(logged_view, host, rng)),
             heeding: None,
             fetcher,
             downloads,
             exports,
-            refill,
+            backfill,
             shown,
         }
     }

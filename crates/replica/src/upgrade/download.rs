@@ -14,6 +14,7 @@ use crate::messages::{
     upgrade::{Message, Offer},
 };
 
+/// The time and the bytes that one peer gets for its handover. Both double each time that three peers have been tried.
 const FIRST_TIME_BUDGET: Duration = Duration::from_secs(4);
 const FIRST_BYTE_BUDGET: u64 = 64 << 20;
 

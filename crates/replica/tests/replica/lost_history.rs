@@ -81,7 +81,7 @@ fn nothing(_: u8) -> PeerMessage {
 }
 
 #[tokio::test(start_paused = true)]
-async fn true_decisions_are_refilled_only_with_their_true_entries() {
+async fn true_decisions_are_backfilled_only_with_their_true_entries() {
     for (added, is_kept) in [(0, true), (1, false)] {
         let altered = |_, mut block: BlockDecisions| {
             block.entries.extracts[0].movements[0].1.amount.0 += added;

@@ -192,7 +192,7 @@ async fn a_store_that_spoils_writes_keeps_its_only_snapshot_and_does_not_grow() 
 
 /// The head stays behind, so each turn has the same blocks to ship.
 #[tokio::test(start_paused = true)]
-async fn nor_does_it_lose_a_shipment_that_is_due_again() {
+async fn nor_does_it_lose_a_log_upload_that_is_due_again() {
     let store = Watched::default();
     let (mut shard, archive) = store.shard(0).await;
     sleep(Duration::from_secs(10)).await;
@@ -204,8 +204,10 @@ async fn nor_does_it_lose_a_shipment_that_is_due_again() {
     store.spoils_writes.store(true, Relaxed);
     sleep(Duration::from_secs(15)).await;
     assert_eq!(store.rebuilt(&archive).await, height);
-    let is_shipment = |name: &&String| name.contains("blocks");
-    assert!(store.inner.objects().keys().filter(is_shipment).eq(before.keys().filter(is_shipment)));
+    let is_log_upload = |name: &&String| name.contains("blocks");
+    assert!(
+        store.inner.objects().keys().filter(is_log_upload).eq(before.keys().filter(is_log_upload))
+    );
 }
 
 #[tokio::test(start_paused = true)]
@@ -269,7 +271,7 @@ async fn a_turn_whose_snapshot_another_replica_has_made_needless_raises_no_alarm
 
 /// A garbled head has each replica plan another turn in between.
 #[tokio::test(start_paused = true)]
-async fn a_shipment_that_is_due_again_some_turns_later_is_not_written_over() {
+async fn a_log_upload_that_is_due_again_some_turns_later_is_not_written_over() {
     let store = Watched::default();
     let (mut shard, archive) = store.shard(0).await;
     sleep(Duration::from_secs(10)).await;
@@ -306,9 +308,9 @@ async fn a_replica_replaces_its_own_snapshot_that_cannot_be_read() {
 async fn a_scrub_goes_on_where_an_outage_stopped_it() {
     let store = Watched::default();
     let (mut shard, archive) = store.shard(0).await;
-    let shipments =
+    let log_uploads =
         || Vec::from_iter(store.inner.objects().keys().filter(|it| it.contains("blocks")).cloned());
-    while shipments().len() < 100 {
+    while log_uploads().len() < 100 {
         assert_eq!(shard.pay().await, Some(Committed));
         sleep(Duration::from_secs(1)).await;
     }
@@ -321,7 +323,7 @@ async fn a_scrub_goes_on_where_an_outage_stopped_it() {
             sleep(Duration::from_secs(seconds)).await;
         }
         if minute == 0 {
-            let spoiled = shipments().swap_remove(95);
+            let spoiled = log_uploads().swap_remove(95);
             store.inner.objects().insert(spoiled, vec![0; 9].into());
         }
     }
@@ -378,7 +380,7 @@ async fn restart_when_needed(shard: &mut Shard) {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_start_never_holds_all_of_a_forged_shipment() {
+async fn a_start_never_holds_all_of_a_forged_log_upload() {
     let store = Watched::default();
     let (mut shard, archive) = store.shard(0).await;
     let forged = encode(&vec![(vec![0_u8; MIB], false); 64]);

@@ -189,6 +189,69 @@ async fn a_leader_whose_early_block_loses_its_parent_keeps_its_turn_with_a_secon
     assert_eq!(*given_up, [2].into());
 }
 
+/// One block of replica 2's finds no quorum. Replica 3 builds on it early, and that reaches the others only just before its second.
+#[tokio::test(start_paused = true)]
+async fn a_second_block_replaces_a_first_that_came_after_its_parent_had_failed() {
+    let mut shard = Shard::new(ROUND_TRIP_MS).await;
+    keep_busy(&mut shard, 25 * INTERVAL_MS).await;
+    let seen = Arc::new(Mutex::new((0, BTreeSet::new())));
+    let (noted, mut spoiled, mut held) = (seen.clone(), None, Vec::new());
+    shard.wires.tap(move |wires, from, to, message| {
+        let (released, given_up) = &mut *noted.lock().unwrap();
+        let view = match (message, vote_in(message)) {
+            (PeerMessage::Plan(plan), _) => plan.view,
+            (PeerMessage::Proposal(header), _) => header.view,
+            (_, Some((vote, _))) if vote.kind == VoteKind::Nullify => {
+                given_up.insert(leaders::leader(SHARD, vote.view));
+                return true;
+            }
+            (_, Some((vote, _))) if leaders::leader(SHARD, vote.view) == 2 => {
+                return from == 2 || *spoiled.get_or_insert(vote.view) != vote.view;
+            }
+            _ => return true,
+        };
+        if spoiled != Some(view - 1) {
+            return true;
+        } else if given_up.is_empty() {
+            held.push((to, message.clone()));
+            return false;
+        }
+        for (delay_ms, (to, first)) in (1..).zip(held.extract_if(.., |it| it.0 == to)) {
+            wires.say(from, to, &first, Duration::from_millis(delay_ms));
+            *released += 1;
+        }
+        true
+    });
+    keep_busy(&mut shard, 25 * INTERVAL_MS).await;
+    assert_eq!(*seen.lock().unwrap(), (12, [2].into()));
+}
+
+/// Replica 3 sends no blocks until it is benched. Then replicas 4 and 5 fall silent, just after their own turns.
+#[tokio::test(start_paused = true)]
+async fn a_benched_leader_has_its_turn_again_as_soon_as_two_others_are_silent() {
+    let mut shard = Shard::new(ROUND_TRIP_MS).await;
+    keep_busy(&mut shard, 25 * INTERVAL_MS).await;
+    shard.wires.tap(|_, from, _, message| {
+        from != 3 || !matches!(message, PeerMessage::Plan(_) | PeerMessage::Proposal(_))
+    });
+    keep_busy(&mut shard, 50 * INTERVAL_MS).await;
+    let given_up = Arc::new(Mutex::new([BTreeSet::new(), BTreeSet::new()]));
+    let (noted, mut is_silent) = (given_up.clone(), false);
+    shard.wires.tap(move |_, from, _, message| {
+        if is_silent && [4, 5].contains(&from) {
+            return false;
+        }
+        let leaders = &mut *noted.lock().unwrap();
+        let vote = vote_in(message).filter(|(vote, _)| vote.kind == VoteKind::Nullify);
+        leaders[usize::from(is_silent)]
+            .extend(vote.map(|(vote, _)| leaders::leader(SHARD, vote.view)));
+        is_silent |= from == 6 && !leaders[0].is_empty() && matches!(message, PeerMessage::Plan(_));
+        true
+    });
+    keep_busy(&mut shard, 25 * INTERVAL_MS).await;
+    assert_eq!(*given_up.lock().unwrap(), [[3].into(), [4, 5].into()]);
+}
+
 /// Each of seven shards loses the same replica at another point of the rotation, and no link closes.
 #[tokio::test(start_paused = true)]
 async fn a_replica_that_falls_silent_well_before_its_turn_costs_one_slot_once() {

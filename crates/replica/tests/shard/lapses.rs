@@ -86,16 +86,16 @@ async fn a_queue_serves_its_oldest_first_and_goes_on_serving_while_others_lapse(
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_withdrawal_waits_behind_no_flood_of_its_own_cooperative() {
+async fn a_cancellation_waits_behind_no_flood_of_its_own_cooperative() {
     let mut shard = slow_shard(16_000).await;
     flood(&mut shard, MS * 2_000).await;
-    let withdrawal =
-        SignedRequest::from(shard.transfer(shard.wires.true_date_ms(), 1).request.withdrawal());
+    let cancellation =
+        SignedRequest::from(shard.transfer(shard.wires.true_date_ms(), 1).request.cancellation());
     let payrolls = [(); 40].map(|()| shard.transfer(shard.wires.true_date_ms(), 999));
     shard.submit(payrolls);
-    shard.ask_all(&ToReplica::Withdrawals(shard.wires.frames([withdrawal.clone()])));
+    shard.ask_all(&ToReplica::Withdrawals(shard.wires.frames([cancellation.clone()])));
     flood(&mut shard, MS * 700).await;
-    assert!(is_decided(&shard, &withdrawal));
+    assert!(is_decided(&shard, &cancellation));
     assert_eq!(shard.status(0).await.held_back, [(CooperativeId(0), Hindrance::QueueFull)]);
 }
 

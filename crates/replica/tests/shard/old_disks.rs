@@ -87,7 +87,7 @@ async fn the_head_of_the_backup_keeps_them_from_undoing_a_commit() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn so_does_a_shipment_whose_head_is_spoiled() {
+async fn so_does_a_log_upload_whose_head_is_spoiled() {
     let (mut shard, images, store) = stopped_after_a_commit().await;
     store.objects().retain(|name, _| name.contains("backup"));
     store.objects().iter_mut().filter(|it| it.0.ends_with("head")).for_each(|it| it.1.truncate(9));
@@ -95,7 +95,7 @@ async fn so_does_a_shipment_whose_head_is_spoiled() {
     assert_waits_for_the_others(&mut shard).await;
 }
 
-/// A shipment is read a part at a time.
+/// A log upload is read a part at a time.
 #[tokio::test(start_paused = true)]
 async fn however_long_it_is() {
     let (mut shard, images, store) = stopped_after_a_commit().await;

@@ -1,5 +1,5 @@
 //! Changes of seat, and what retired keys and liars can do about them. The wires have seven ends, so a
-//! nominee here runs in place of its seat's holder. The simulator runs the two side by side.
+//! learner here runs in place of its seat's holder. The simulator runs the two side by side.
 
 use std::{
     collections::BTreeSet,
@@ -16,8 +16,8 @@ use tallyport_known_issue::known_issue;
 use tallyport_ledger::Ledger;
 use tallyport_net::{ClientId, Event, Peer, TokioClock};
 use tallyport_protocol::{
-    Amendment, Block, Certificate, Certified, Change, CooperativeId, Header, Inputs, Network,
-    Outcome, RequestKey, SecretKey, ShardId, Verified, VoteKind,
+    Amendment, Block, Certificate, Certified, Change, CooperativeId, Digest, Equivocation, Header,
+    Inputs, Network, Outcome, RequestKey, SecretKey, ShardId, SignedVote, Verified, Vote, VoteKind,
     catalog::SEGMENT_AGE_MS,
     decode_first, encode, term,
     wire::{Chunk, EntriesRequest, ToReplica},
@@ -55,7 +55,7 @@ struct Changing {
 }
 
 impl Changing {
-    async fn with_nominees(seats: &[u8]) -> Self {
+    async fn with_learners(seats: &[u8]) -> Self {
         Self::nominate(Shard::new(0).await, seats).await
     }
 
@@ -91,7 +91,7 @@ impl Changing {
         self.shard.offer(last_step(&self.network)).await;
     }
 
-    async fn start_nominee(&mut self, index: u8) {
+    async fn start_learner(&mut self, index: u8) {
         let (shard, slot) = (&mut self.shard, usize::from(index));
         shard.kill(index);
         (shard.keys[slot], shard.disks[slot]) = (new_key(index), Arc::default());
@@ -116,10 +116,10 @@ impl Changing {
 
     /// Also returns a header from before.
     async fn with_five_retired() -> (Self, Header) {
-        let mut it = Self::with_nominees(&[2, 3, 4, 5, 6]).await;
+        let mut it = Self::with_learners(&[2, 3, 4, 5, 6]).await;
         let old = it.shard.status(0).await.tip.unwrap().header;
         for index in 2..7 {
-            it.start_nominee(index).await;
+            it.start_learner(index).await;
             it.seat(index).await;
         }
         (it, old)
@@ -160,9 +160,9 @@ impl Changing {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_nominee_follows_without_a_vote_and_votes_once_it_is_seated() {
-    let mut it = Changing::with_nominees(&[6]).await;
-    it.start_nominee(6).await;
+async fn a_learner_follows_without_a_vote_and_votes_once_it_is_seated() {
+    let mut it = Changing::with_learners(&[6]).await;
+    it.start_learner(6).await;
     let [own, peers] = [it.shard.status(6).await, it.shard.status(0).await];
     assert!(!own.voting && own.tip.unwrap().header.height + 2 >= peers.tip.unwrap().header.height);
 
@@ -175,8 +175,8 @@ async fn a_nominee_follows_without_a_vote_and_votes_once_it_is_seated() {
 /// The newcomer would refuse the block, and a quorum may need its vote.
 #[tokio::test(start_paused = true)]
 async fn no_leader_relies_on_a_lease_from_before_its_term() {
-    let mut it = Changing::with_nominees(&[6]).await;
-    it.start_nominee(6).await;
+    let mut it = Changing::with_learners(&[6]).await;
+    it.start_learner(6).await;
     let (plans, seen) = mpsc::channel();
     it.shard.wires.tap(move |_, _, _, message| {
         if let PeerMessage::Plan(plan) = message
@@ -193,7 +193,7 @@ async fn no_leader_relies_on_a_lease_from_before_its_term() {
 
 #[tokio::test(start_paused = true)]
 async fn a_retired_replica_stays_until_the_next_term_has_a_final_block() {
-    let mut it = Changing::with_nominees(&[6]).await;
+    let mut it = Changing::with_learners(&[6]).await;
     it.hold_between_terms();
     it.seat(6).await;
     sleep(5 * SECOND).await;
@@ -207,8 +207,8 @@ async fn a_retired_replica_stays_until_the_next_term_has_a_final_block() {
 
 #[tokio::test(start_paused = true)]
 async fn a_term_that_a_repeat_has_ended_survives_a_power_cut() {
-    let mut it = Changing::with_nominees(&[6]).await;
-    it.start_nominee(6).await;
+    let mut it = Changing::with_learners(&[6]).await;
+    it.start_learner(6).await;
     it.hold_between_terms();
     it.seat(6).await;
     assert!(it.is_between_terms(6).await);
@@ -222,8 +222,8 @@ async fn a_term_that_a_repeat_has_ended_survives_a_power_cut() {
 
 #[tokio::test(start_paused = true)]
 async fn a_newcomer_from_which_the_ending_was_hidden_gets_it_while_two_peers_are_silent() {
-    let mut it = Changing::with_nominees(&[6]).await;
-    it.start_nominee(6).await;
+    let mut it = Changing::with_learners(&[6]).await;
+    it.start_learner(6).await;
     it.shard.wires.state().cut_off.push(6);
     it.hold_between_terms();
     it.seat(6).await;
@@ -266,7 +266,7 @@ async fn a_vote_to_finalize_a_repeat_brings_no_tags() {
 
 #[tokio::test(start_paused = true)]
 async fn a_retired_key_completes_no_quorum() {
-    let mut it = Changing::with_nominees(&[6]).await;
+    let mut it = Changing::with_learners(&[6]).await;
     it.shard.kill(6);
     it.seat(6).await;
     [4, 5].into_iter().for_each(|index| it.shard.kill(index));
@@ -281,6 +281,22 @@ async fn a_retired_key_completes_no_quorum() {
             true
         });
         assert_eq!(it.shard.pay().await.is_some(), counts);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_retired_key_cannot_frame_its_successor() {
+    let mut it = Changing::with_learners(&[6]).await;
+    it.seat(6).await;
+    let view = term::first_view(it.network.epoch());
+    for (key, is_proof) in [(new_key(6), true), (it.shard.keys[6].clone(), false)] {
+        let finalize = VoteKind::Finalize { parent_view: 0, block: Digest::ZERO };
+        let votes = [VoteKind::Nullify, finalize].map(|kind| {
+            let vote = Vote { shard: SHARD, zero: 0, view, kind };
+            SignedVote { vote, signature: key.sign(&vote.digest(&it.network)) }
+        });
+        let proof = Equivocation { replica: SHARD.replica(6), votes };
+        assert_eq!(proof.verify(&it.network).is_ok(), is_proof);
     }
 }
 
@@ -362,8 +378,8 @@ fn chain_of(Certified { header, certificate }: Certified) -> PeerMessage {
 
 #[tokio::test(start_paused = true)]
 async fn history_of_a_term_that_a_damaged_disk_has_forgotten_is_not_taken_for_anothers() {
-    let mut it = Changing::with_nominees(&[6]).await;
-    it.start_nominee(6).await;
+    let mut it = Changing::with_learners(&[6]).await;
+    it.start_learner(6).await;
     it.seat(6).await;
     it.shard.must_pay(10 * SECOND).await;
     sleep(Duration::from_millis(SEGMENT_AGE_MS + 5_000)).await;
@@ -400,7 +416,7 @@ async fn a_stalled_shard_goes_on_though_the_council_has_passed_three_changes_of_
     it.shard.wires.state().cut_off.clear();
     for index in executed {
         sleep(5 * SECOND).await;
-        it.start_nominee(index).await;
+        it.start_learner(index).await;
     }
     it.shard.must_pay(10 * SECOND).await;
 }
@@ -452,11 +468,11 @@ async fn streams_get_several_blocks_between_two_changes_of_seat() {
     assert!(views > 8, "it came after {views} views");
 }
 
-/// The nominee has seen each peer's link close, and gets no votes until its term.
+/// The learner has seen each peer's link close, and gets no votes until its term.
 #[tokio::test(start_paused = true)]
 async fn a_terms_first_block_comes_on_time_and_its_newcomer_waits_for_it() {
     let mut it = Changing::nominate(Shard::new(200).await, &[6]).await;
-    it.start_nominee(6).await;
+    it.start_learner(6).await;
     let (events, seen) = mpsc::channel();
     it.shard.wires.tap(move |_, from, to, message| {
         let Some((vote, _)) = vote_in(message) else { return true };
@@ -505,13 +521,13 @@ async fn a_shard_takes_no_slice_under_keys_that_it_has_only_heard_to_be_retired(
 #[test]
 fn replicas_that_two_liars_and_a_retired_key_have_misled_catch_up() {
     async fn play() {
-        let mut it = Changing::with_nominees(&[6]).await;
+        let mut it = Changing::with_learners(&[6]).await;
         [3, 4].into_iter().for_each(|index| it.shard.kill(index));
         let mut aside = [0, 1, 6]
             .map(|at| (at, Arc::new(it.shard.disks[at].copy()), it.shard.keys[at].clone()));
         let mut store: Arc<dyn Store> = Arc::new(MemoryStore::default());
         it.seat(6).await;
-        it.start_nominee(6).await;
+        it.start_learner(6).await;
         it.shard.must_pay(10 * SECOND).await;
         for (running, cut_off) in [(vec![0, 1, 6], vec![2, 5]), (vec![0, 1, 3, 4, 6], vec![])] {
             let shard = &mut it.shard;
@@ -578,7 +594,7 @@ async fn diverge_after(
         paid.extend(pay(&mut it.shard, true_payments[0]).await);
     }
     it.seat(6).await;
-    it.start_nominee(6).await;
+    it.start_learner(6).await;
     let shard = &mut it.shard;
     paid.extend(pay(shard, true_payments[1]).await);
 
@@ -650,7 +666,7 @@ async fn misled_replicas_give_up_false_history_though_no_log_shows_them_the_fork
 
 #[tokio::test(start_paused = true)]
 async fn misled_replicas_send_no_false_entry_while_they_wait_for_the_true_history() {
-    let mut it = Changing::with_nominees(&[6]).await;
+    let mut it = Changing::with_learners(&[6]).await;
     diverge(&mut it, 2, 2).await;
     let shard = &mut it.shard;
     shard.wires.tap(|_, _, _, it| {
@@ -675,7 +691,7 @@ async fn misled_replicas_send_no_false_entry_while_they_wait_for_the_true_histor
 
 #[tokio::test(start_paused = true)]
 async fn a_rebuild_passes_over_the_longer_chain_of_misled_replicas() {
-    let mut it = Changing::with_nominees(&[6]).await;
+    let mut it = Changing::with_learners(&[6]).await;
     let (.., their_store) = diverge(&mut it, 2, 6).await;
     (2..7).for_each(|index| it.shard.kill(index));
     let rebuilt = async |stores: &[&Arc<dyn Store>]| {
@@ -695,7 +711,7 @@ async fn a_rebuild_passes_over_the_longer_chain_of_misled_replicas() {
 #[known_issue(H74)]
 fn replicas_that_are_misled_before_the_next_term_has_a_block_catch_up() {
     async fn play() {
-        let mut it = Changing::with_nominees(&[6]).await;
+        let mut it = Changing::with_learners(&[6]).await;
         it.shard
             .wires
             .tap(|_, _, _, it| vote_in(it).is_none_or(|(vote, _)| term::start_of(vote.view) == 0));
@@ -763,7 +779,7 @@ async fn resume_from(
 
 #[tokio::test(start_paused = true)]
 async fn a_resume_ends_that_halt_and_loses_nothing_if_it_is_from_the_true_chains_stores() {
-    let mut it = Changing::with_nominees(&[6]).await;
+    let mut it = Changing::with_learners(&[6]).await;
     let (paid, _) = mislead_before_the_next_term(&mut it).await;
     let ours = it.shard.store.clone();
     assert_eq!(resume_from(&mut it, &[&ours], &paid).await, BTreeSet::from(paid));
@@ -772,7 +788,7 @@ async fn a_resume_ends_that_halt_and_loses_nothing_if_it_is_from_the_true_chains
 /// Both chains are of one term, so nothing tells a rebuild which is true.
 #[tokio::test(start_paused = true)]
 async fn with_the_stores_of_the_misled_it_goes_on_from_their_longer_chain() {
-    let mut it = Changing::with_nominees(&[6]).await;
+    let mut it = Changing::with_learners(&[6]).await;
     let (paid, theirs) = mislead_before_the_next_term(&mut it).await;
     let ours = it.shard.store.clone();
     assert_eq!(resume_from(&mut it, &[&theirs, &ours], &paid).await, BTreeSet::from([paid[0]]));
@@ -781,7 +797,7 @@ async fn with_the_stores_of_the_misled_it_goes_on_from_their_longer_chain() {
 /// The fork may have been a true one, whose commits the replica has just given up.
 #[tokio::test(start_paused = true)]
 async fn a_fork_that_is_set_aside_still_raises_the_alarm() {
-    let mut it = Changing::with_nominees(&[6]).await;
+    let mut it = Changing::with_learners(&[6]).await;
     diverge(&mut it, 3, 2).await;
     pay(&mut it.shard, 1).await;
     for _ in 0..2 {
@@ -795,7 +811,7 @@ async fn a_fork_that_is_set_aside_still_raises_the_alarm() {
 /// Three old disks undo two commits that 5 and 6 have signed. Then 6 is replaced, and 5 comes back.
 /// Returns those commits, and the height that 5 had.
 async fn undo_commits_and_change_a_seat() -> (Shard, Vec<RequestKey>, u64) {
-    let mut it = Changing::with_nominees(&[6]).await;
+    let mut it = Changing::with_learners(&[6]).await;
     let shard = &mut it.shard;
     (0..2).for_each(|index| shard.kill(index));
     let old = Vec::from_iter(shard.disks[..5].iter().map(|disk| Arc::new(disk.copy())));
@@ -806,9 +822,9 @@ async fn undo_commits_and_change_a_seat() -> (Shard, Vec<RequestKey>, u64) {
     shard.disks.iter_mut().zip(old).for_each(|(disk, old)| *disk = old);
     (0..5).for_each(|index| shard.start(index));
     pay(shard, 3).await;
-    // Its nominee kills it before it runs.
+    // Its learner kills it before it runs.
     shard.start(6);
-    it.start_nominee(6).await;
+    it.start_learner(6).await;
     it.seat(6).await;
     it.shard.start(5);
     sleep(20 * SECOND).await;

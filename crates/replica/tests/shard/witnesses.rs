@@ -40,7 +40,7 @@ enum Witness {
     Gateway,
     Store,
     Peer,
-    /// The last seat's holder, which the old disks know only as a nominee.
+    /// The last seat's holder, which the old disks know only as a learner.
     Newcomer,
     /// Anyone whose link they refuse.
     Stranger,
@@ -86,7 +86,7 @@ impl Scene {
         self.shard.offer(last_step(&self.network)).await;
     }
 
-    /// The wires have seven ends, so the nominee takes its holder's. The two that are down must help meanwhile, and then forget that.
+    /// The wires have seven ends, so the learner takes its holder's. The two that are down must help meanwhile, and then forget that.
     async fn change_a_seat(&mut self) {
         let behind =
             Vec::from_iter(BEHIND.map(|index| self.shard.disks[usize::from(index)].copy()));

@@ -90,9 +90,14 @@ impl CapFlags {
     pub fn stated(&self, exponent: Exponent) -> Result<Vec<(Cap, Amount)>> {
         let typed = Cap::ALL.into_iter().zip([self.max_payment, self.net_debit_cap]);
         let named = typed.filter_map(|(cap, it)| Some((cap, it?.0)));
-        named
-            .map(|(cap, it)| Ok((cap, it.map_or(Ok(Cap::NONE), |it| exponent.amount(it))?)))
-            .collect()
+        let state = |(cap, typed): (Cap, Option<Decimal>)| {
+            let Some(typed) = typed else { return Ok((cap, Cap::NONE)) };
+            let amount = Cap::stated(exponent.amount(typed)?).with_context(|| {
+                format!("a {cap} is below {}: to lift it, give `none`", exponent.show(Cap::NONE))
+            })?;
+            Ok((cap, amount))
+        };
+        named.map(state).collect()
     }
 }
 
@@ -160,10 +165,11 @@ async fn show(session: &Session, only: Option<CooperativeId>) -> Result<Answer> 
 fn to_json(&(id, ProvedPosition { position, height }): &(CooperativeId, ProvedPosition)) -> Value {
     let named = |[max_payment, net_debit_cap]: [Option<Amount>; 2]| json!({ "max_payment": max_payment, "net_debit_cap": net_debit_cap });
     let NetPosition { paid, held, settled, settlements, last_settlement, .. } = position;
+    let (net_debit, headroom) = position.for_json();
     json!({
         "cooperative": id.0, "max_payment": position.cap(Cap::MaxPayment),
-        "net_debit_cap": position.cap(Cap::NetDebitCap), "headroom": position.headroom(),
-        "net_debit": position.net_debit(), "paid": paid, "held": held, "settled": settled,
+        "net_debit_cap": position.cap(Cap::NetDebitCap), "headroom": headroom,
+        "net_debit": net_debit, "paid": paid, "held": held, "settled": settled,
         "settlements": settlements, "last_settlement": last_settlement,
         "council": named(position.caps), "agent": named(position.agents_caps), "height": height,
     })

@@ -36,7 +36,8 @@ impl Filed {
             _ => Some(payers.range(..self.request.key.submitter).count()),
         };
         let others = self.signatures.iter().enumerate().filter(|it| Some(it.0) != submitters_place);
-        let signatures = others.filter(|_| !self.request.is_withdrawal()).map(|it| *it.1).collect();
+        let signatures =
+            others.filter(|_| !self.request.is_cancellation()).map(|it| *it.1).collect();
         SignedRequest::new(self.request.clone(), signatures)
     }
 }

@@ -212,8 +212,8 @@ fn explain(network: &Network, request: &Request, reason: Reason, leg: u16) -> St
         Reason::AccountClosed => format!("{it} is closed for good."),
         Reason::AccountExists => format!("{it} exists, or once did. No number is used twice."),
         Reason::AccountInUse => format!("{it} still has money, or a transfer under way."),
-        Reason::NotSigned if request.is_withdrawal() => {
-            "it was withdrawn, since a co-payer had not signed it in time.".to_owned()
+        Reason::NotSigned if request.is_cancellation() => {
+            "it was cancelled, since a co-payer had not signed it in time.".to_owned()
         }
         Reason::NotSigned if request.needs_agent() => {
             "the settlement agent has not signed it with its present key.".to_owned()

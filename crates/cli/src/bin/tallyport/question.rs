@@ -10,7 +10,7 @@ use tallyport_protocol::{Action, Domain, Lasting, Request, RequestKey};
 
 const BODY: Domain = Domain::new("tallyport body fingerprint");
 
-/// A short name for what a request asks for. A request and its withdrawal have the same.
+/// A short name for what a request asks for. A request and its cancellation have the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Body(u64);
 

@@ -383,8 +383,8 @@ async fn due_ms(client: &Client, key: RequestKey) -> u64 {
     due_ms
 }
 
-/// Of a request that has expired only the withdrawal leaves, since a lying leader can date a block a little behind.
-/// One that the clocks are [put back from](Client::until_misdated) is withdrawn too.
+/// Of a request that has expired only the cancellation leaves, since a lying leader can date a block a little behind.
+/// One that the clocks are [put back from](Client::until_misdated) is cancelled too.
 ///
 /// Nobody can have taken a request for expired if its id `is_new`, so that one does not wait for home's date.
 async fn send(
@@ -402,15 +402,15 @@ async fn send(
         return Ok(ending.unknown(question, Doubt::Interrupted, true));
     };
     if is_late.unwrap_or_else(|_| signed.request.has_expired(unix_ms())) {
-        signed = client.sign_request(signed.request.withdrawal(), &BTreeMap::new())?;
+        signed = client.sign_request(signed.request.cancellation(), &BTreeMap::new())?;
     }
-    let (request, withdrawal) = (signed.request.clone(), signed.request.clone().withdrawal());
-    let withdrawn = async {
-        client.until_misdated(withdrawal.key, taken_ms).await;
-        client.settle(client.sign_request(withdrawal, &BTreeMap::new())?).await
+    let (request, cancellation) = (signed.request.clone(), signed.request.clone().cancellation());
+    let cancelled = async {
+        client.until_misdated(cancellation.key, taken_ms).await;
+        client.settle(client.sign_request(cancellation, &BTreeMap::new())?).await
     };
     let sent = async {
-        // Home would not take it yet, so it would only be withdrawn. It may have been decided while the shard's date was ahead.
+        // Home would not take it yet, so it would only be cancelled. It may have been decided while the shard's date was ahead.
         let due_ms = due_ms(client, request.key).await;
         while let left_ms @ 1.. = due_ms.saturating_sub(unix_ms()) {
             let lookup = client.lookup_within(request.key, Duration::from_millis(left_ms)).await;
@@ -423,7 +423,7 @@ async fn send(
     let settled = async {
         tokio::select! {
             biased;
-            Ok(receipt) = withdrawn => Ok(receipt),
+            Ok(receipt) = cancelled => Ok(receipt),
             settled = sent => settled,
         }
     };

@@ -37,7 +37,8 @@ fn the_trial_has_all_that_is_saved_for_the_service_and_nothing_else_of_the_shell
 
     shell.push(("AWS_SESSION_TOKEN", "for an hour"));
     choose(&url, &shell).exits(2).says("would expire");
-    choose("elsewhere", &[]).exits(0).says("ReadWritePaths=");
+    // Which advice it is depends on where the test's folder lies, and the command's own test has each.
+    choose("elsewhere", &[]).exits(0).says("The unit ");
 }
 
 /// No store is opened, since one without keys would ask the cloud for them.

@@ -92,7 +92,7 @@ fn seeding_every_replica_keeps_the_history_that_was_only_in_their_logs() {
         let mut objects = backup.read_dir().into_iter().flatten().flatten();
         let has_one = objects.any(|it| it.file_name().to_str().is_some_and(is_snapshot));
         if !has_one {
-            // A shipment that was under way may have written the old backup's head again.
+            // A log upload that was under way may have written the old backup's head again.
             _ = fs::remove_file(backup.join("head"));
         }
         has_one

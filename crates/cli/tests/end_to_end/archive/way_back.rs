@@ -383,8 +383,8 @@ fn a_shard_is_not_rebuilt_while_anything_shows_that_it_went_further() {
     refused(rebuild("STORE=before-crossing"), "Shard 1 took messages");
     refused(rebuild("STORE=before-local RECEIPTS=new.receipt"), "a receipt has block");
     copy_archive(&scratch, "sound");
-    let shipments = backup(&folder, "blocks");
-    shipments[..shipments.len() - 1].iter().for_each(|file| flip_a_bit(file));
+    let log_uploads = backup(&folder, "blocks");
+    log_uploads[..log_uploads.len() - 1].iter().for_each(|file| flip_a_bit(file));
     refused(rebuild(""), "a backup has block");
     assert!(!scratch.path("rebuilt").exists());
 
@@ -837,7 +837,7 @@ fn a_shard_that_is_lost_for_good_does_not_keep_another_from_being_rebuilt() {
 }
 
 #[test]
-fn a_block_that_only_a_nominee_or_a_gateway_knows_of_refuses_the_way_back() {
+fn a_block_that_only_a_learner_or_a_gateway_knows_of_refuses_the_way_back() {
     let scratch = Scratch::new();
     let folder = scratch.create();
     let _dev = scratch.dev("--gateways 0");
@@ -851,7 +851,7 @@ fn a_block_that_only_a_nominee_or_a_gateway_knows_of_refuses_the_way_back() {
     );
     scratch.shell(&nominate).exits(0);
     let new = NetworkFolder::open(&scratch.path("new")).unwrap();
-    let nominee = LocalNetwork::start_held(BINARY.as_ref(), &new).unwrap();
+    let learner = LocalNetwork::start_held(BINARY.as_ref(), &new).unwrap();
     wait_for_backup(&folder, height(&scratch).unwrap());
     copy_archive(&scratch, "behind");
     let rebuild = |flags: &str| {
@@ -864,12 +864,12 @@ fn a_block_that_only_a_nominee_or_a_gateway_knows_of_refuses_the_way_back() {
         caller.post("/v1/transfers", "rent", &payment("0:1", "1:1", 5)).status == 200
     });
     let has_it = "tallyport archive export --archive its-store --out rows --json";
-    eventually("the nominee has the payment", || scratch.shell(has_it).json()["entries"] == 2);
+    eventually("the learner has the payment", || scratch.shell(has_it).json()["entries"] == 2);
 
     lose_every_disk(&scratch, &folder);
-    eventually("the nominee is heard", || rebuild("").code == Some(1));
-    refused(rebuild("--accept-loss"), "a nominee has block");
-    nominee.stop();
+    eventually("the learner is heard", || rebuild("").code == Some(1));
+    refused(rebuild("--accept-loss"), "a learner has block");
+    learner.stop();
     let replicas = scratch.replicas();
     // Their own store would give them later blocks.
     scratch.shell("rm -r tallyport-dev/archive/*").exits(0);

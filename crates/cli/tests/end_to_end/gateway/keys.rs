@@ -112,13 +112,13 @@ fn a_late_key_never_pays_at_a_shard_whose_date_is_behind() {
 
 /// A lying leader could commit the request itself for 2.5 s, so what matters is which of the two leaves.
 #[test]
-fn a_command_whose_clock_is_slow_sends_only_the_withdrawal_of_a_late_key() {
+fn a_command_whose_clock_is_slow_sends_only_the_cancellation_of_a_late_key() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(&format!("{TWO_SHARDS} --no-gateways"));
     let pay = format!("transfer --from 1:1=1 --to 2:1=1 --key {} --receipt late", uuid(-61));
     Ran::of(scratch.command_with_clock(&pay, "-20")).exits(1).says("expired");
     let receipt = Receipt::from_file(&fs::read(scratch.path("late")).unwrap()).unwrap();
-    assert!(receipt.request.is_withdrawal());
+    assert!(receipt.request.is_cancellation());
 }
 
 /// Home takes the key 10 s after this clock says that it would, which is more than a client's patience.
@@ -210,8 +210,17 @@ fn a_key_that_came_too_late_has_a_receipt_that_anyone_can_verify() {
 
 #[test]
 fn only_the_ledger_calls_a_transfer_unsigned() {
+    leave_a_transfer_unsigned(3, "not_signed");
+}
+
+#[test]
+fn in_format_2_too_only_the_ledger_calls_a_transfer_unsigned() {
+    leave_a_transfer_unsigned(2, "expired");
+}
+
+fn leave_a_transfer_unsigned(format: u32, certified_reason: &str) {
     let scratch = Scratch::new();
-    let _dev = scratch.dev(&format!("{TWO_SHARDS} --gateways 1,2"));
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --gateways 1,2 --in-format {format}"));
     let [one, two] = [1, 2].map(|cooperative| Caller::spending(&scratch, cooperative));
     let (mut other_gateway, other) = new_gateway(&scratch, "other");
     let body = json!({ "debits": [leg("1:1", 1), leg("2:1", 1)], "credits": [leg("0:1", 2)] });
@@ -237,7 +246,7 @@ fn only_the_ledger_calls_a_transfer_unsigned() {
     let lapsed = sign(&unsigned, &waiting).is_problem(402, "unsigned");
     assert_eq!(lapsed["retry"], "new_key");
     assert_eq!(propose(&other, &unsigned).is(402), lapsed);
-    assert_eq!(proved(&scratch, &other, &lapsed["request"], 1)["reason"], "not_signed");
+    assert_eq!(proved(&scratch, &other, &lapsed["request"], 1)["reason"], certified_reason);
     assert_eq!([one.balance("1:1"), two.balance("2:1")], [OPENING - 1; 2]);
 }
 

@@ -29,7 +29,7 @@ fn patient_network() -> Scratch {
 }
 
 #[test]
-fn a_request_that_lapses_after_its_202_is_withdrawn_in_time() {
+fn a_request_that_lapses_after_its_202_is_cancelled_in_time() {
     let scratch = patient_network();
     let _dev = scratch.dev("");
     let (caller, replicas) = (Caller::spending(&scratch, 2), scratch.replicas());
@@ -155,7 +155,7 @@ fn what_cannot_start_is_aborted_in_time_and_never_pays_but_a_payroll_goes_on() {
 }
 
 #[test]
-fn a_payroll_whose_attempts_are_all_withdrawn_stops_at_its_timeout_and_is_paid_once_later() {
+fn a_payroll_whose_attempts_are_all_cancelled_stops_at_its_timeout_and_is_paid_once_later() {
     let scratch = patient_network();
     let (_dev, replicas) = (scratch.dev("--no-gateways"), scratch.replicas());
     let before = scratch.balance("1:1").0;

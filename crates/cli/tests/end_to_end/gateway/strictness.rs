@@ -103,6 +103,36 @@ fn every_route_refuses_a_parameter_or_a_field_that_it_does_not_know() {
 }
 
 #[test]
+fn a_wrong_type_is_explained_in_the_words_of_json() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(ONE_SHARD);
+    let caller = Caller::spending(&scratch, 1);
+    let whole = "`debits[0].amount` must be a whole number from 0 up, and not";
+    for (place, value, detail) in [
+        ("/debits/0/amount", json!("12"), &*format!("{whole} the string \"12\"")),
+        ("/debits/0/amount", json!(12.5), &format!("{whole} `12.5`")),
+        ("/debits/0/amount", json!(-1), &format!("{whole} `-1`")),
+        ("/credits", json!({}), "`credits` must be a list, and not an object"),
+        ("/credits/0", json!(null), "`credits[0]` must be an object, and not null"),
+        ("/credits/0", json!({ "amount": 1 }), "`credits[0]`: missing field `account`"),
+        ("", json!(true), "the body must be an object, and not `true`"),
+    ] {
+        let mut body = payment("1:1", "2:1", 1);
+        *body.pointer_mut(place).unwrap() = value;
+        let problem = caller.post("/v1/transfers", "key", &body).is_problem(400, "invalid_request");
+        assert_eq!(problem["detail"], detail);
+    }
+    for (query, detail) in [
+        ("limit=ten", "`limit` must be a whole number from 0 up"),
+        ("balances=1", "`balances` must be true or false"),
+        ("until=soon", "`until`: it is a cursor, or `now`"),
+    ] {
+        let reply = caller.get(&format!("/v1/statement?{query}"));
+        assert_eq!(reply.is_problem(400, "invalid_request")["detail"], detail);
+    }
+}
+
+#[test]
 fn a_key_in_quotes_is_the_same_key() {
     let scratch = Scratch::new();
     let _dev = scratch.dev(ONE_SHARD);

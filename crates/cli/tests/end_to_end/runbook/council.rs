@@ -22,7 +22,7 @@ pub struct Paper {
     number: usize,
 }
 
-/// The machine that is set up for a nominee in this step.
+/// The machine that is set up for a learner in this step.
 fn new_host(number: usize) -> String {
     format!("127.0.2.{number}")
 }
@@ -186,9 +186,9 @@ impl World {
                 self.shell.on(&new_host(number), "cp auditor/network.toml $DIR");
                 self.back_up(&new_host(number));
                 self.hosts.push(new_host(number));
-                self.start(self.next.nominees[&seat]);
+                self.start(self.next.learners[&seat]);
             }
-            Motion::Seat(seat) => self.back_up(&self.hosts[self.model.nominees[&seat]]),
+            Motion::Seat(seat) => self.back_up(&self.hosts[self.model.learners[&seat]]),
             Motion::Address(seat) => {
                 let machine = self.model.holder(seat).unwrap();
                 if self.supervisors.contains_key(&machine) {

@@ -47,7 +47,7 @@ pub struct Model {
     pub shards: Vec<ShardModel>,
     /// How many machines there have been.
     pub machines: usize,
-    pub nominees: BTreeMap<Seat, Machine>,
+    pub learners: BTreeMap<Seat, Machine>,
     pub down: BTreeSet<Machine>,
     pub upgraded: BTreeSet<Machine>,
     pub are_parties_upgraded: bool,
@@ -77,7 +77,7 @@ impl Model {
             layout,
             shards: (0..layout.shards).map(shard).collect(),
             machines: (layout.shards - 1) * stride + REPLICAS,
-            nominees: BTreeMap::new(),
+            learners: BTreeMap::new(),
             down: BTreeSet::new(),
             upgraded: BTreeSet::new(),
             are_parties_upgraded: false,
@@ -132,7 +132,7 @@ impl Model {
         Vec::from_iter(all.filter(|seat @ &(shard, place)| {
             let ShardModel { holders, outgoing, .. } = &self.shards[shard];
             outgoing.iter().chain([holders]).any(|it| it[place] == Some(machine))
-                || self.nominees.get(seat) == Some(&machine)
+                || self.learners.get(seat) == Some(&machine)
         }))
     }
 
@@ -245,10 +245,10 @@ impl Model {
             Motion::Reinstate(it) => self.suspended.contains(&it),
             Motion::Currency => !self.has_currency,
             Motion::Nominate(seat) => {
-                self.shards[seat.0].disks == Disks::Kept && !self.nominees.contains_key(&seat)
+                self.shards[seat.0].disks == Disks::Kept && !self.learners.contains_key(&seat)
             }
             Motion::Seat(seat) => {
-                self.is_current(seat.0) && self.nominees.get(&seat).is_some_and(|&it| self.runs(it))
+                self.is_current(seat.0) && self.learners.get(&seat).is_some_and(|&it| self.runs(it))
             }
             Motion::Address(seat) => self.holder(seat).is_some(),
             Motion::Halt => !self.to_halt().is_empty(),
@@ -309,21 +309,21 @@ impl Model {
             Motion::Currency => self.has_currency = true,
             Motion::Format => self.has_next_format = true,
             Motion::Nominate(seat) => {
-                self.nominees.insert(seat, self.machines);
+                self.learners.insert(seat, self.machines);
                 self.start(self.machines);
                 self.machines += 1;
             }
             Motion::Seat(seat @ (shard, place)) => {
                 let it = &mut self.shards[shard];
                 it.outgoing.push(it.holders);
-                it.holders[place] = self.nominees.remove(&seat);
+                it.holders[place] = self.learners.remove(&seat);
             }
             Motion::Halt => self.lost().into_iter().for_each(|it| self.shards[it].is_halted = true),
             Motion::Resume => {
                 for shard in self.lost() {
                     (self.shards[shard].disks, self.shards[shard].is_halted) = (Disks::Kept, false);
                     self.shards[shard].awaits_resume = true;
-                    self.nominees.retain(|seat, _| seat.0 != shard);
+                    self.learners.retain(|seat, _| seat.0 != shard);
                 }
             }
             _ => {}

@@ -42,7 +42,7 @@ impl Sequence {
         while repairs(&model).into_iter().any(|step| take(&mut model, step)) {}
 
         let seat = (rng.random_range(0..layout.shards), rng.random_range(0..REPLICAS));
-        let seat = model.nominees.keys().next().copied().unwrap_or(seat);
+        let seat = model.learners.keys().next().copied().unwrap_or(seat);
         assert!(take(&mut model, Step::Amend(Motion::Limits(0))), "seed {seed} has no way on");
         take(&mut model, Step::Amend(Motion::Nominate(seat)));
         assert!(take(&mut model, Step::Amend(Motion::Seat(seat))), "seed {seed} has no way on");
@@ -111,7 +111,7 @@ fn motions(model: &Model, rng: &mut ChaCha8Rng) -> Vec<(u32, Motion)> {
         (2, Motion::Agent),
         (1, Motion::Currency),
         (10, Motion::Nominate(seat)),
-        (25, Motion::Seat(model.nominees.keys().copied().choose(rng).unwrap_or(seat))),
+        (25, Motion::Seat(model.learners.keys().copied().choose(rng).unwrap_or(seat))),
         (4, Motion::Address(seat)),
         (50, Motion::Halt),
         (60, Motion::Resume),

@@ -1,6 +1,6 @@
 //! What operators do, and what befalls them. A procedure that takes hours is several steps, so that others come between.
 
-/// A machine's number. Those of the plan come first, and then each nominee's.
+/// A machine's number. Those of the plan come first, and then each learner's.
 pub type Machine = usize;
 pub type Shard = usize;
 /// Each of the first is on the shard of its own number, and has a gateway.

@@ -17,7 +17,7 @@ use super::{
 use crate::harness::{Ran, eventually};
 
 impl World {
-    /// The machines that have a replica or a nominee of a shard, whether or not they run.
+    /// The machines that have a replica or a learner of a shard, whether or not they run.
     fn machines_of(&self, shard: Shard) -> impl Iterator<Item = Machine> {
         let has_one = move |it: &Machine| self.model.seats_of(*it).iter().any(|it| it.0 == shard);
         (0..self.model.machines).filter(has_one)
@@ -104,10 +104,10 @@ impl World {
             "tallyport archive rebuild --dir auditor --shard {} --archive {stores} --out rebuilt {PATIENT} --json",
             lost.iter().join(" --shard ")
         );
-        // A nominee has kept its disk, and its store gets its last block within seconds.
+        // A learner has kept its disk, and its store gets its last block within seconds.
         // A shard that has only just come back may have yet to hear of the halt.
         let is_early = |it: &Ran| {
-            it.stdout.contains("but a nominee has block") || it.stdout.contains("may still take")
+            it.stdout.contains("but a learner has block") || it.stdout.contains("may still take")
         };
         let mut ran = self.shell.repeat_while(PARTIES, &rebuild, is_early);
         if ran.stdout.contains("give --accept-loss") {
@@ -150,8 +150,8 @@ impl World {
         if self.model.is_all_lost() {
             self.hosts.iter().for_each(|it| _ = self.shell.on(it, "cp auditor/network.toml $DIR"));
         }
-        for (seat, machine) in self.model.nominees.clone() {
-            if !self.next.nominees.contains_key(&seat) {
+        for (seat, machine) in self.model.learners.clone() {
+            if !self.next.learners.contains_key(&seat) {
                 self.stop(machine);
             }
         }

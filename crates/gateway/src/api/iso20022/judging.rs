@@ -4,9 +4,9 @@
 //! is not known is `PDNG`. There is one rule: **a transaction's status is that of the request which holds its
 //! [names] as once-keys.**
 //!
-//! Every copy goes to the ledger under the id `TIME/ID`: a sound one as its transfer, and a faulty one as a withdrawal.
+//! Every copy goes to the ledger under the id `TIME/ID`: a sound one as its transfer, and a faulty one as a cancellation.
 //! The first to arrive holds the names. Any other is void, and its decision names the holder for ever. If that id
-//! can give no answer, because it is too late or has had another use, a withdrawal with a fresh id takes the names.
+//! can give no answer, because it is too late or has had another use, a cancellation with a fresh id takes the names.
 
 use std::sync::Arc;
 
@@ -163,7 +163,7 @@ impl Call<'_> {
                 IdempotencyKey::from(own).request(cooperative, Action::Transfer(body.clone()));
             let request = request.with_once(once);
             let record =
-                self.submit(if sound.is_some() { request } else { request.withdrawal() }).await?;
+                self.submit(if sound.is_some() { request } else { request.cancellation() }).await?;
             let has_its_names =
                 record.request.once.as_ref().is_some_and(|it| it.keys().eq(once.keys()));
             match record.outcome() {
@@ -222,14 +222,14 @@ impl Call<'_> {
         }
     }
 
-    /// Has a withdrawal with a fresh id take a once-key. Returns why it has not, if it has not.
+    /// Has a cancellation with a fresh id take a once-key. Returns why it has not, if it has not.
     async fn take(&self, body: Transfer, once: Once) -> Result<Option<Void>, Refusal> {
         let dispatcher = &self.gateway.dispatcher;
         let key =
             IdempotencyKey::from(stand_ins::new_id(self.in_time(dispatcher.date_ms()).await?));
         let request = key.request(dispatcher.cooperative, Action::Transfer(body));
-        let withdrawal = dispatcher.client.decide(request.with_once(once).withdrawal().into());
-        Ok(match dispatcher.in_time(self.deadline, withdrawal).await??.outcome() {
+        let cancellation = dispatcher.client.decide(request.with_once(once).cancellation().into());
+        Ok(match dispatcher.in_time(self.deadline, cancellation).await??.outcome() {
             Outcome::Void(void) => Some(void),
             _ => None,
         })

@@ -18,6 +18,7 @@ use super::{
     xml::{self, Element, File, branch, leaf},
 };
 
+/// A message with more transactions is refused whole.
 const MAX_TRANSACTIONS: usize = 100;
 
 /// A named clearing system's member ids that are longer than this, such as sort codes and routing numbers, are its own.

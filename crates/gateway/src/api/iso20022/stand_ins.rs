@@ -1,4 +1,4 @@
-//! The withdrawals that take a transaction's names when it is not sent itself. Ledgers have these bodies, so they never change.
+//! The cancellations that take a transaction's names when it is not sent itself. Ledgers have these bodies, so they never change.
 
 use tallyport_protocol::{AccountId, Amount, CooperativeId, Purpose, Request, RequestId, Transfer};
 
@@ -14,7 +14,7 @@ pub fn not_sent(cooperative: CooperativeId) -> Transfer {
 }
 
 pub fn is_not_sent(request: &Request) -> bool {
-    request.is_withdrawal() && request.transfer().is_some_and(|it| it.reference == NOT_SENT)
+    request.is_cancellation() && request.transfer().is_some_and(|it| it.reference == NOT_SENT)
 }
 
 /// Says that a request which came without a transaction's names has that transaction's outcome.

@@ -168,7 +168,7 @@ impl Answer {
                 Self::Decided(id, Ending { heights: heights?, ..ending })
             }
             (Status::Aborted, Some(heights)) => {
-                // A transfer that lacked a signature is withdrawn, and its receipt shows it as expired.
+                // A transfer that lacked a signature is cancelled, and its receipt shows it as expired.
                 let reason = match reason? {
                     word if word == "unsigned" => Reason::Expired,
                     word => serde_json::from_value(word).ok()?,

@@ -130,7 +130,7 @@ impl<'a> Council<'a> {
         }
     }
 
-    /// Once the faults have healed, each nominee that is no liar must get ready.
+    /// Once the faults have healed, each learner that is no liar must get ready.
     async fn seat_the_rest(&self, rng: &mut ChaCha8Rng) {
         let World { scenario, time, latest, findings, .. } = self.world;
         let mut since = time.now();
@@ -140,24 +140,24 @@ impl<'a> Council<'a> {
             .map(|&host| &scenario.machines[host])
             .filter(|it| it.role != Role::Liar);
         while let Some(seat) =
-            honest.clone().map(|it| it.id).find(|&it| latest.nominee(it).is_some())
+            honest.clone().map(|it| it.id).find(|&it| latest.learner(it).is_some())
         {
             let seats = self.seats();
             if !seats.is_empty() && self.pass(seats, rng).await {
                 since = time.now();
             } else if self.is_overdue(since + PROMISE) {
-                return findings.violation(format_args!("the nominee for {seat} is not ready"));
+                return findings.violation(format_args!("the learner for {seat} is not ready"));
             }
             time.sleep(PAUSE).await;
         }
     }
 
-    /// A change for each shard that has a nominee which is ready.
+    /// A change for each shard that has a learner which is ready.
     fn seats(&self) -> Vec<Change> {
         let World { scenario, latest, watch, .. } = self.world;
         let ready = scenario.successors.keys().filter(|&&host| watch.lock().is_ready(host));
-        let nominees = ready.filter_map(|&host| latest.nominee(scenario.machines[host].id));
-        let changes = nominees.map(|it| (it.id.shard, Change::Seat { seat: it.id, key: it.key }));
+        let learners = ready.filter_map(|&host| latest.learner(scenario.machines[host].id));
+        let changes = learners.map(|it| (it.id.shard, Change::Seat { seat: it.id, key: it.key }));
         BTreeMap::from_iter(changes).into_values().collect()
     }
 

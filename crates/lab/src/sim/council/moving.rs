@@ -3,7 +3,8 @@
 //! It tells the liars of every shard of a move, so that they can propose it where it must not be executed. It gives some moves
 //! up at a random moment, and goes on as soon as any one shard has fenced the round. Some of its movers replace their keys meanwhile.
 //!
-//! With quorums on every shard, a move must be made within [`MOVE_TIME`], unless its shards' booked dates disagree.
+//! With quorums on every shard, a move must be made within [`MOVE_TIME`] of when a copy last advanced, unless its shards' booked
+//! dates disagree.
 
 use std::time::Duration;
 
@@ -85,7 +86,8 @@ impl Council<'_> {
                 && patience.is_none_or(|it| time.now() < began + it)
                 && !self.do_dates_disagree(&network, moved)
             {
-                if self.is_overdue_by(began, MOVE_TIME - PROMISE) {
+                let copied = began.max(watch.lock().chains.last_copy_step);
+                if self.is_overdue_by(copied, MOVE_TIME - PROMISE) {
                     return findings
                         .violation(format_args!("a move of {began:.3?} has not been made"));
                 }

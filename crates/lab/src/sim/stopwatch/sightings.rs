@@ -274,11 +274,16 @@ impl Sightings {
             (shard, *height)
         });
         let mut first = (Stage::Unexplained, "no frame explains it");
+        let mut next_proposed = Duration::MAX;
         while let Some((visit, arrived)) = origin.and_then(|it| self.awaited(transfer, it)) {
             let &Visit { shard, height, parcel, what } = visit;
             let journey = &self.journeys[&(shard, parcel)];
             let block = format!("block {height} of shard {shard}");
             let proposed = self.blocks[&(shard, height)].at;
+            // Among liars, a batch can seem to come from a block that is later than the one that took it.
+            if proposed >= mem::replace(&mut next_proposed, proposed) {
+                break;
+            }
             back_to(proposed, Stage::Consensus, format!("{block} becomes final, and says so"));
             back_to(arrived, Stage::Turn, format!("the {what} waits for {block}"));
             back_to(journey.sent, Stage::Travel, format!("the {what} goes to its proposer"));
@@ -387,4 +392,38 @@ impl Sightings {
 fn batches(delivery: &Delivery) -> impl Iterator<Item = (Parcel, &Batch)> {
     let numbered = (delivery.first..=u64::MAX).zip(&delivery.batches);
     numbered.map(|(number, batch)| (Parcel::Batch(delivery.source, number), &**batch))
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{SeedableRng, rngs::StdRng};
+    use tallyport_protocol::{Amount, Manifest, Opening, Rules};
+
+    use super::*;
+
+    #[test]
+    fn a_path_ends_where_a_batch_seems_to_come_from_a_later_block() {
+        let opening = Opening::Generated { accounts_per_cooperative: 1, balance: Amount(1) };
+        let rng = &mut StdRng::seed_from_u64(0);
+        let (manifest, _) = Manifest::generate(2, 2, opening, Rules::new(2, 1), 1, rng);
+        let mut sightings = Sightings::new(Network::new(manifest).unwrap().into());
+        let (ms, transfer) = (Duration::from_millis, Digest::ZERO);
+        for (shard, other, at) in [(0, 1, ms(10)), (1, 0, ms(20))] {
+            let (shard, parcel) = (ShardId(shard), Parcel::Batch(ShardId(other), 0));
+            let (proposer, origin) = (shard.replica(0), Some((ShardId(other), 1)));
+            let (contents, arrivals) = (vec![(transfer, "credit")], [(proposer, at)].into());
+            let journey = Journey { sent: at, origin, contents, arrivals };
+            sightings.journeys.insert((shard, parcel), journey);
+            let proposal = Proposal { proposer, view: 1, at, parcels: vec![parcel] };
+            sightings.blocks.insert((shard, 1), proposal);
+        }
+        let from = Peer::Replica(ShardId(1).replica(0));
+        let passage = Passage { from, to: from, sent: ms(30), arrived: ms(30) };
+        sightings.proofs.insert(transfer, [(ShardId(1), Proof { height: 1, passage })].into());
+        let steps = sightings.take().trace(transfer, ms(0), ms(30));
+        assert_eq!(
+            Vec::from_iter(steps.iter().map(|step| (step.stage, step.us / 1_000))),
+            [(Stage::Unexplained, 10), (Stage::Consensus, 10), (Stage::Consensus, 10)]
+        );
+    }
 }

@@ -61,6 +61,8 @@ pub enum Mishap {
     Pause,
     /// The replicas of one site reach only each other.
     SiteCut,
+    /// The replicas of one site stand still.
+    SitePause,
     /// Every replica's machine loses power at once.
     Blackout,
     /// A machine's host takes its processor away for two fifths of the time, up to 100 ms at once.
@@ -136,6 +138,7 @@ impl Trouble {
                 Mishap::Pause => (Health::Paused, sites * MACHINES_PER_SITE),
                 Mishap::Steal => (Health::Starved, sites * MACHINES_PER_SITE),
                 Mishap::SiteCut => (Health::CutOff, sites),
+                Mishap::SitePause => (Health::Paused, sites),
                 Mishap::Blackout => (Health::Unpowered, 1),
             };
             let group =

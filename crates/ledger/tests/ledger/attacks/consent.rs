@@ -49,7 +49,7 @@ fn forgeries(world: &mut World) -> Vec<SignedRequest> {
         with(vec![signed.signatures[0]; 2]),
         with(vec![other.signatures[0]]),
         mixed,
-        world.sign(signed.request.clone().withdrawal()),
+        world.sign(signed.request.clone().cancellation()),
     ]
 }
 

@@ -86,12 +86,12 @@ fn no_block_holds_a_frame_that_is_malformed_though_its_submitter_signed_it() {
 }
 
 #[test]
-fn a_leader_that_reorders_two_attempts_and_a_withdrawal_leaves_the_id_one_outcome() {
+fn a_leader_that_reorders_two_attempts_and_a_cancellation_leaves_the_id_one_outcome() {
     for order in [[0, 1, 2], [1, 0, 2], [1, 2, 0], [2, 0, 1], [2, 1, 0], [0, 2, 1]] {
         let mut world = World::new();
         let signed = world.signed("0:0=10 -> 1:0=10");
-        let withdrawal = world.sign(signed.request.clone().withdrawal());
-        let frames = [&signed, &signed, &withdrawal]
+        let cancellation = world.sign(signed.request.clone().cancellation());
+        let frames = [&signed, &signed, &cancellation]
             .map(|it| world.play("wait 100").frames(slice::from_ref(it)).remove(0));
         order.into_iter().for_each(|at| propose(&mut world, &frames[at]));
         let is_paid = world.play("settle").outcome(signed.request.key) == Some(Outcome::Committed);

@@ -130,12 +130,12 @@ fn attack_13_a_co_payers_signature_is_reused_or_corrupted() {
 }
 
 #[test]
-fn attack_13_a_withdrawal_lacks_a_co_payers_signature_and_only_uses_up_its_id() {
+fn attack_13_a_cancellation_lacks_a_co_payers_signature_and_only_uses_up_its_id() {
     let mut world = World::new();
     world.play("sign a 0:0=1 1:0=9 -> 2:0=10");
-    let withdrawal = world.named["a"].request.clone().withdrawal();
-    assert!(withdrawal.has_expired(0), "a shard whose clocks have all been reset would pay it");
-    let signed = signed_by(&world, withdrawal, &[]);
+    let cancellation = world.named["a"].request.clone().cancellation();
+    assert!(cancellation.has_expired(0), "a shard whose clocks have all been reset would pay it");
+    let signed = signed_by(&world, cancellation, &[]);
     world.submit(&signed);
     world.play("settle \n submit a \n settle \n expect 1:0 has 100 \n expect 2:0 has 100");
     world.aftermath();

@@ -1,4 +1,4 @@
-//! The entry points of fuzzing, shared with cargo-fuzz in `fuzz/` at the repository's root.
+//! The entry points of fuzzing, shared with cargo-fuzz in `testing/fuzz/`.
 //!
 //! Each takes any bytes. None may panic; what decodes must have no other encoding; and what
 //! verifies must be something that really happened in [`WORLD`].

@@ -11,7 +11,7 @@
 //! | `insist a` | Signs `a` again, asking for the full vote. |
 //! | `return r a 1:0=10` | Signs a return of that much of the credit that `a` gave the account, and names it `r`. |
 //! | `once a rent` | Signs `a` again, with the once-key `rent` for a day. Add any of `line 3`, `also tax`, `tag 7`, `for 5000`, `after b`, `under b` and `of payrolls`. |
-//! | `withdraw a` | Makes `a` its own withdrawal. |
+//! | `cancel a` | Makes `a` its own cancellation. |
 //! | `submit a b` | One block at their home takes these requests. |
 //! | `send a ...` | `sign`, then `submit`. |
 //! | `preview a` | Each shard other than home that `a` debits takes it in a block. |
@@ -73,7 +73,7 @@ impl World {
                     (0..steps.parse().unwrap()).fold(Era::default(), |era, _: u32| era.next());
                 let mut permit = self.request(action(&format!("{payer}:0=1 -> {payer}:1=1")));
                 permit.key.id = era.bind(self.named[name].request.key.id);
-                self.submit(&[self.sign(permit.withdrawal())]);
+                self.submit(&[self.sign(permit.cancellation())]);
             }
             ["insist", name] => {
                 let mut request = self.named[name].request.clone();
@@ -91,9 +91,9 @@ impl World {
                 let signed = SignedRequest { evidence, ..self.sign(request.with_once(once)) };
                 self.named.insert(name.to_owned(), signed);
             }
-            ["withdraw", name] => {
-                let withdrawal = self.named[name].request.clone().withdrawal();
-                self.named.insert(name.to_owned(), withdrawal.into());
+            ["cancel", name] => {
+                let cancellation = self.named[name].request.clone().cancellation();
+                self.named.insert(name.to_owned(), cancellation.into());
             }
             ["submit", ref names @ ..] => {
                 self.submit(&Vec::from_iter(names.iter().map(|name| self.named[*name].clone())));

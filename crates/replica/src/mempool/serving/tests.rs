@@ -292,15 +292,16 @@ fn small_frames_that_would_fill_every_block_do_not_keep_out_a_large_one() {
 }
 
 #[test]
-fn withdrawals_take_a_third_of_the_room_of_their_requests_and_have_room_of_their_own() {
+fn cancellations_take_a_third_of_the_room_of_their_requests_and_have_room_of_their_own() {
     let mut bench = Bench::new();
     bench.queue(NEIGHBOUR, 10_000, &[NEIGHBOUR], 1);
-    let withdrawals = bench.take_requests().into_iter().map(|it| it.request.withdrawal().into());
-    for lot in Frame::lots(withdrawals) {
+    let cancellations =
+        bench.take_requests().into_iter().map(|it| it.request.cancellation().into());
+    for lot in Frame::lots(cancellations) {
         bench.queues.insert(Via::Client, bench.sign(lot), Duration::ZERO);
     }
     CARTEL.into_iter().for_each(|payer| _ = bench.queue(payer, 1_000, &[payer], 1));
     let mut shares = bench.shares(1, 6_000);
-    let (withdrawn, others) = (shares.remove(&NEIGHBOUR).unwrap(), shares.values().sum::<u32>());
-    assert!((8_000..10_000).contains(&withdrawn) && others >= 5_500, "{withdrawn}, {others}");
+    let (cancelled, others) = (shares.remove(&NEIGHBOUR).unwrap(), shares.values().sum::<u32>());
+    assert!((8_000..10_000).contains(&cancelled) && others >= 5_500, "{cancelled}, {others}");
 }

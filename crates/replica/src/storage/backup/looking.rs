@@ -19,7 +19,7 @@ use super::{Head, MAX_HEAD_BYTES, Object, term_name};
 /// How many segments are tried for being there. That finds the last of 2^30.
 const MAX_PROBES: usize = 512;
 
-/// How much of a shipment is in memory at once. A usual one is shorter.
+/// How much of a log upload is in memory at once. A usual one is shorter.
 const WINDOW_BYTES: u64 = 4 << 20;
 
 /// Where a certificate may be.
@@ -101,7 +101,7 @@ async fn beyond_head(archive: &Archive, height: u64, rng: &mut impl CryptoRng) -
     })
 }
 
-/// The last of a shipment's [blocks](super::Shipped).
+/// The last of a log upload's [blocks](super::Shipped).
 async fn last_shipped(archive: &Archive, name: String) -> Unchecked {
     let mut reader = Reader { archive, name, offset: 0, window: Bytes::new(), is_last: false };
     let mut last = None;

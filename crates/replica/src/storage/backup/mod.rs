@@ -3,8 +3,8 @@
 //! | Object, in `NETWORK/SHARD/backup/` | Holds |
 //! |---|---|
 //! | `snapshot-MARK-HEIGHT` | A certified header and the state after it, like the `snapshot` file |
-//! | `blocks-FIRST-MARK-LAST` | A *shipment*: consecutive blocks, of which the last has a certificate |
-//! | `head` | How far the shipments reach, so that replicas which share a store keep one copy |
+//! | `blocks-FIRST-MARK-LAST` | A *log upload*: consecutive blocks, of which the last has a certificate |
+//! | `head` | How far the log uploads reach, so that replicas which share a store keep one copy |
 //! | `term-EPOCH` | The amendments that name the keys of the term which began then, with their proof |
 //! | `format-2` | Nothing. It is the [mark](format::MARK) of the latest format among them. Each header names its own |
 //!
@@ -47,6 +47,7 @@ const FOLDER: &str = "backup";
 /// A backup has about 2,000 objects at most, and a hundred times that if it was long refused deletions.
 const MAX_OBJECTS: usize = 1 << 18;
 
+/// No more than this is read of the object `head`.
 const MAX_HEAD_BYTES: u64 = 4 << 10;
 
 /// One of a backup's objects. A rebuild reads those without a mark too.
@@ -61,7 +62,7 @@ enum Object {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 #[derive(BorshSerialize, BorshDeserializeBounded)]
 struct Mark {
-    /// Of two snapshots of one block, the later has the greater serial. A shipment's is 0.
+    /// Of two snapshots of one block, the later has the greater serial. A log upload's is 0.
     serial: u32,
     /// Drawn by a replica each time that it starts.
     writer: u32,
@@ -125,7 +126,7 @@ impl Object {
         }
     }
 
-    /// The snapshots and then the shipments, each oldest first. It refuses a backup of a later format.
+    /// The snapshots and then the log uploads, each oldest first. It refuses a backup of a later format.
     async fn list(archive: &Archive) -> Result<BTreeSet<Self>, StoreFailure> {
         let names = archive.store().list(&archive.name(FOLDER));
         let objects = names.try_filter_map(|(name, _)| {
@@ -161,7 +162,7 @@ async fn mark_format(archive: &Archive, format: u32) -> Result<(), StoreFailure>
         .await
 }
 
-/// A block of a shipment. It stays as the log has it, so that shipping decodes nothing.
+/// A block of a log upload. It stays as the log has it, so that shipping decodes nothing.
 #[derive(BorshSerialize)]
 struct Shipped {
     record: Vec<u8>,
@@ -171,7 +172,7 @@ struct Shipped {
 /// How far a backup reaches. It is written after all that it speaks of.
 #[derive(Clone, Debug, BorshSerialize, BorshDeserializeBounded)]
 pub(super) struct Head {
-    /// The last block. Its certificate keeps a damaged head from stopping the shipments for good.
+    /// The last block. Its certificate keeps a damaged head from stopping the log uploads for good.
     latest: Certified,
     base: Base,
 }
@@ -193,7 +194,7 @@ impl Base {
 }
 
 impl Head {
-    /// Whether this is its snapshot, or a shipment on the way from there to its last block.
+    /// Whether this is its snapshot, or a log upload on the way from there to its last block.
     fn speaks_of(&self, object: Object) -> bool {
         match object {
             Object::Blocks { last, mark: Some(_), .. } => {

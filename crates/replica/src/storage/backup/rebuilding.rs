@@ -1,7 +1,7 @@
 //! From backups to a shard's state.
 //!
 //! Several stores may be read together, and fill each other's gaps. Each snapshot is checked against
-//! its certified header and rolled forward as far as the shipments go. The one that gets [furthest](Rank) is
+//! its certified header and rolled forward as far as the log uploads go. The one that gets [furthest](Rank) is
 //! taken, and of those the oldest, since executing more blocks recovers more history.
 //!
 //! An added shard's genesis follows from its amendment, so a backup of that has an empty snapshot.
@@ -32,12 +32,12 @@ fn first_line(format: u32) -> Vec<u8> {
     format!("tallyport backup {format}\n").into_bytes()
 }
 
-/// A snapshot and shipments, none of which is believed until it is replayed.
+/// A snapshot and log uploads, none of which is believed until it is replayed.
 pub struct Backup {
     shard: ShardId,
     snapshot: Vec<u8>,
     /// Oldest first. They may overlap.
-    shipments: Vec<Vec<u8>>,
+    log_uploads: Vec<Vec<u8>>,
     /// Those of all the stores. A resume retires their signers, so one replica's word would not spread them.
     pub(super) jumps: Vec<Jump>,
 }
@@ -70,8 +70,8 @@ impl Rebuilt {
     pub fn of_added_shard(network: &Arc<Network>, shard: ShardId) -> Option<Self> {
         let ledger = added_genesis(network, shard)?;
         let begun = ledger.catalog().summaries().next_back()?.clone();
-        let (snapshot, shipments, jumps) = Default::default();
-        let backup = Backup { shard, snapshot, shipments, jumps };
+        let (snapshot, log_uploads, jumps) = Default::default();
+        let backup = Backup { shard, snapshot, log_uploads, jumps };
         Some(Self { ledger, backup, first_segment: 0, begun })
     }
 }
@@ -98,7 +98,7 @@ impl Findings {
                 findings.note(head, Object::Head.name(archive));
             }
         }
-        let (mut snapshots, mut shipments) = (BTreeMap::new(), BTreeMap::new());
+        let (mut snapshots, mut log_uploads) = (BTreeMap::new(), BTreeMap::new());
         let (mut lineage, name) = (Lineage::default(), |it: &Header| (Rank::of(it), it.digest()));
         for (object, place) in objects {
             let archive = &archives[place];
@@ -117,13 +117,13 @@ impl Findings {
                 let ends =
                     ends.map(|(first, last)| (first.0.header().height, name(last.0.header())));
                 blocks.iter().for_each(|it| lineage.add(it.0.header()));
-                shipments.extend(ends.map(|ends| (ends, Vec::from(bytes))));
+                log_uploads.extend(ends.map(|ends| (ends, Vec::from(bytes))));
                 findings.note(blocks.last().map(|it| it.0.header().clone()), object.name(archive));
             }
         }
         if let Some(is_given_up) = findings.latest.as_ref().map(|it| lineage.given_up_by(it)) {
             snapshots.retain(|&(rank, digest), _| !is_given_up(rank, digest));
-            shipments.retain(|&(_, (rank, digest)), _| !is_given_up(rank, digest));
+            log_uploads.retain(|&(_, (rank, digest)), _| !is_given_up(rank, digest));
         }
         for ((rank, _), (snapshot, archive)) in snapshots {
             let (network, shard) = (archive.network(), archive.shard());
@@ -136,11 +136,11 @@ impl Findings {
             let catalog = chain.ledger().catalog().clone();
             let begun = catalog.summaries().next_back().expect("one segment is open").clone();
             let first_segment = begun.last_segment() + u64::from(!begun.decisions.is_empty());
-            let mut useful = Vec::from_iter(shipments.values().cloned());
+            let mut useful = Vec::from_iter(log_uploads.values().cloned());
             useful.retain(|bytes| advance(&mut chain, network, bytes, rng, drop));
             let is_kept = |it: &&Jump| it.to.certified.header.height <= chain.tip().height;
             let jumps = known.iter().filter(is_kept).cloned().collect();
-            let backup = Backup { shard, snapshot: snapshot.into(), shipments: useful, jumps };
+            let backup = Backup { shard, snapshot: snapshot.into(), log_uploads: useful, jumps };
             let ledger = chain.ledger();
             archive.live_network().adopt(ledger.network());
             findings.rebuilt = Some(Rebuilt { ledger, backup, first_segment, begun });
@@ -170,8 +170,8 @@ impl Backup {
 
     /// The bytes of a file that carries it to the shard's operators. Any jumps come last.
     pub fn to_file(&self, last: &Header) -> Vec<u8> {
-        let Self { shard, snapshot, shipments, jumps } = self;
-        let state = encode_large(&(shard, snapshot, shipments));
+        let Self { shard, snapshot, log_uploads, jumps } = self;
+        let state = encode_large(&(shard, snapshot, log_uploads));
         let jumps = if jumps.is_empty() { Vec::new() } else { encode_large(jumps) };
         [first_line(last.format()), state, jumps].concat()
     }
@@ -180,9 +180,9 @@ impl Backup {
     pub fn from_file(bytes: &[u8]) -> Option<Self> {
         let mut rest =
             (1..=format::newest()).find_map(|it| bytes.strip_prefix(&first_line(it)[..]))?;
-        let (shard, snapshot, shipments) = decode_first(&mut rest).ok()?;
+        let (shard, snapshot, log_uploads) = decode_first(&mut rest).ok()?;
         let jumps = if rest.is_empty() { Vec::new() } else { decode(rest).ok()? };
-        Some(Self { shard, snapshot, shipments, jumps })
+        Some(Self { shard, snapshot, log_uploads, jumps })
     }
 
     /// The state that it leads to, unless some of it proves nothing.
@@ -195,7 +195,7 @@ impl Backup {
 
     /// Whether it has nothing that a replica does not know without it.
     pub(super) fn is_of_genesis(&self) -> bool {
-        self.snapshot.is_empty() && self.shipments.is_empty()
+        self.snapshot.is_empty() && self.log_uploads.is_empty()
     }
 
     /// The block of its snapshot. It has the history only of those that follow.
@@ -213,22 +213,22 @@ impl Backup {
         mut on_final: impl FnMut(Proved),
     ) -> Option<AnyChain> {
         let mut chain = load_state(network, self.shard, &self.snapshot, rng)?;
-        let mut shipments = self.shipments.iter();
-        let is_whole = shipments.all(|it| advance(&mut chain, network, it, rng, &mut on_final));
+        let mut log_uploads = self.log_uploads.iter();
+        let is_whole = log_uploads.all(|it| advance(&mut chain, network, it, rng, &mut on_final));
         is_whole.then_some(chain)
     }
 }
 
-/// Executes those of a shipment's blocks that follow the tip, and returns whether there were any.
+/// Executes those of a log upload's blocks that follow the tip, and returns whether there were any.
 fn advance(
     chain: &mut AnyChain,
     network: &Network,
-    shipment: &[u8],
+    log_upload: &[u8],
     rng: &mut impl CryptoRng,
     mut on_final: impl FnMut(Proved),
 ) -> bool {
     let Header { shard, height, .. } = *chain.tip();
-    for (block, certificate) in unpack(shipment, network, shard, rng).unwrap_or_default() {
+    for (block, certificate) in unpack(log_upload, network, shard, rng).unwrap_or_default() {
         let (view, digest) = (block.header().view, block.header().digest());
         chain.add(block);
         if let Some(certificate) = certificate {
@@ -250,7 +250,7 @@ fn load_state(
         .filter(|chain| !network.has_undone(chain.tip()))
 }
 
-/// The record and the certificate of each [block](super::Shipped) of a shipment, as far as it is well formed.
+/// The record and the certificate of each [block](super::Shipped) of a log upload, as far as it is well formed.
 fn shipped<'a>(
     rest: &mut &'a [u8],
 ) -> impl Iterator<Item = Option<(&'a [u8], Option<Certificate>)>> {
@@ -260,16 +260,16 @@ fn shipped<'a>(
     })
 }
 
-/// A shipment's blocks, if they are a chain, whole, and final.
+/// A log upload's blocks, if they are a chain, whole, and final.
 ///
 /// Inputs can take many times their length in memory, so none is decoded until all the headers are proved.
 fn unpack(
-    shipment: &[u8],
+    log_upload: &[u8],
     network: &Network,
     shard: ShardId,
     rng: &mut impl CryptoRng,
 ) -> Option<Vec<(AnyBlock, Option<Certificate>)>> {
-    let (mut rest, mut last) = (shipment, None);
+    let (mut rest, mut last) = (log_upload, None);
     for block in shipped(&mut rest) {
         let (mut record, certificate) = block?;
         let (_kind, header): (u8, Header) = decode_first(&mut record).ok()?;
@@ -285,5 +285,5 @@ fn unpack(
         let (record, certificate) = block.filter(|(record, _)| record.len() <= MAX_RECORD_BYTES)?;
         Some((AnyBlock::of_record(record)?, certificate))
     };
-    shipped(&mut &shipment[..]).map(whole).collect()
+    shipped(&mut &log_upload[..]).map(whole).collect()
 }

@@ -1,6 +1,6 @@
 //! Reading the backup again, a little in each turn, to find what the store has spoiled.
 //!
-//! A pass reads the head's snapshot and the shipments after it, and holds each to the checksum in its
+//! A pass reads the head's snapshot and the log uploads after it, and holds each to the checksum in its
 //! name. That catches accidents, and proves nothing. A false alarm costs only a new snapshot.
 //!
 //! An object that the store refuses to send is not spoiled, and neither is one that is gone: another

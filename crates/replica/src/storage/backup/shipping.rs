@@ -51,9 +51,9 @@ const ROUND: Duration = Duration::from_secs(7);
 /// A replica lists the backup in one of so many turns.
 const TURNS_PER_LIST: u64 = 9;
 
-/// A snapshot is due once this many times its size has been shipped, or this many shipments.
+/// A snapshot is due once this many times its size has been shipped, or this many log uploads.
 const SHIPPED_PER_SNAPSHOT: u64 = 8;
-const MAX_SHIPMENTS: u32 = 1_000;
+const MAX_LOG_UPLOADS: u32 = 1_000;
 
 /// A small state counts as this large, so that it is not saved in every turn.
 const MIN_SNAPSHOT_BYTES: u64 = 1 << 20;
@@ -254,7 +254,7 @@ async fn reads_back(
     Ok(Some(true))
 }
 
-/// Reads the head, lists the backup if asked to, and scrubs. A list that fails holds no shipment up.
+/// Reads the head, lists the backup if asked to, and scrubs. A list that fails holds no log upload up.
 async fn look(archive: Archive, lists: bool, mut scrub: Scrub) -> Result<Step, StoreFailure> {
     let (mut has_gap, mut failures) = (false, Vec::new());
     let head = match Object::Head.get(&archive).await {
@@ -284,7 +284,7 @@ struct Naming {
     writer: u32,
     /// It grows with each turn, so that a snapshot's name is new even if the store's list is wrong.
     least_serial: u32,
-    /// Whether an earlier turn may have written this turn's shipment.
+    /// Whether an earlier turn may have written this turn's log upload.
     is_repeat: bool,
     /// A snapshot that is not tried again, since every read of it may fail.
     unsound: Option<Object>,
@@ -324,7 +324,7 @@ impl Turn {
         Self { archive, log: log.clone(), latest, blocks, base, snapshot, naming }
     }
 
-    /// Nothing proves its blocks without them. A failure holds no shipment up: history reports it, and tries again.
+    /// Nothing proves its blocks without them. A failure holds no log upload up: history reports it, and tries again.
     fn keep_amendments(&self, rng: &mut impl CryptoRng) -> BoxFuture<'static, ()> {
         let is_due = self.archive.kept_epoch() < self.latest.header.epoch();
         let due = is_due.then(|| (self.archive.clone(), ChaCha20Rng::from_rng(rng)));
@@ -354,21 +354,21 @@ impl Turn {
         Ok(Step::Reached(last))
     }
 
-    /// Returns the shipment's size, unless the log does not have its blocks.
+    /// Returns the log upload's size, unless the log does not have its blocks.
     async fn ship_blocks(&self) -> Result<Option<u64>, StoreFailure> {
         let positions = Vec::from_iter(self.blocks.iter().map(|logged| logged.position));
         let Ok(Some(records)) = self.log.read_all(&positions).await else { return Ok(None) };
-        let shipment =
+        let log_upload =
             Vec::from_iter(records.into_iter().zip(&self.blocks).map(|(record, logged)| Shipped {
                 record: record.into(),
                 certificate: logged.certificate.clone(),
             }));
-        if shipment.is_empty() {
+        if log_upload.is_empty() {
             return Ok(None);
         }
-        let (last, bytes) = (self.latest.header.height, Bytes::from(encode_large(&shipment)));
-        let first = last + 1 - shipment.len() as u64;
-        drop(shipment);
+        let (last, bytes) = (self.latest.header.height, Bytes::from(encode_large(&log_upload)));
+        let first = last + 1 - log_upload.len() as u64;
+        drop(log_upload);
         let object = Object::Blocks { first, last, mark: Some(self.mark(0, &bytes)) };
         let (store, name) = (self.archive.store(), object.name(&self.archive));
         if !self.naming.is_repeat || store.get_range(&name, 0..1).await?.is_none() {
@@ -435,7 +435,7 @@ impl Head {
 impl Base {
     fn is_worn(self) -> bool {
         self.shipped_bytes / SHIPPED_PER_SNAPSHOT >= self.snapshot_bytes.max(MIN_SNAPSHOT_BYTES)
-            || self.shipments >= MAX_SHIPMENTS
+            || self.shipments >= MAX_LOG_UPLOADS
     }
 
     fn after_shipping(self, bytes: u64) -> Self {

@@ -10,7 +10,7 @@ use tallyport_protocol::{
     PublicKey, Replica, ReplicaId, ShardId, Timing,
 };
 
-use super::{formats::Readiness, growth, key_room::KeyRoom, moves, resumes, seats::await_nominee};
+use super::{formats::Readiness, growth, key_room::KeyRoom, moves, resumes, seats::await_learner};
 use crate::{caps::CapFlags, session::Session};
 
 /// A change as it is typed. A key that is left out is made in the folder, unless the change is only proposed.
@@ -109,7 +109,7 @@ pub enum Wish {
         #[arg(long, value_name = "PUBLIC")]
         key: PublicKey,
     },
-    /// Give a seat to its nominee once that is ready, and retire the old key
+    /// Give a seat to its learner once that is ready, and retire the old key
     Seat {
         #[arg(value_name = "SHARD-INDEX", help = "The seat")]
         seat: ReplicaId,
@@ -252,7 +252,7 @@ impl Wish {
         let network = so_far.as_ref().unwrap_or(session.network());
         let changes = self.changes(&session.folder, network, makes_keys)?;
         match self {
-            &Self::Seat { seat } => await_nominee(session, seat).await?,
+            &Self::Seat { seat } => await_learner(session, seat).await?,
             Self::Format { readiness, key_room, .. } => {
                 readiness.check(session, &changes).await?;
                 key_room.check(session).await?;
@@ -380,11 +380,11 @@ impl Wish {
                 Change::Nominate { seat, key: *key, address, site }
             }
             &Self::Seat { seat } => {
-                let nominee = network.nominee(holder(folder, seat)?.id);
-                let nominee = nominee.with_context(|| {
-                    format!("seat {seat} has no nominee: `nominate` comes first")
+                let learner = network.learner(holder(folder, seat)?.id);
+                let learner = learner.with_context(|| {
+                    format!("seat {seat} has no learner: `nominate` comes first")
                 })?;
-                Change::Seat { seat, key: nominee.key }
+                Change::Seat { seat, key: learner.key }
             }
             Self::Halt { shards } => {
                 return Ok(shards.iter().map(|&it| Change::Halt { shard: ShardId(it) }).collect());

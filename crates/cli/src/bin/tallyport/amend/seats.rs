@@ -57,8 +57,8 @@ pub fn new_replica(session: &Session, seat: ReplicaId) -> Result<Answer> {
     })
 }
 
-/// Waits until more replicas than can be faulty say that a seat's nominee is ready.
-pub async fn await_nominee(session: &Session, seat: ReplicaId) -> Result<()> {
+/// Waits until more replicas than can be faulty say that a seat's learner is ready.
+pub async fn await_learner(session: &Session, seat: ReplicaId) -> Result<()> {
     let client = shards::connect(session)?;
     let waiting = async {
         while !is_ready(&client, seat).await {
@@ -66,7 +66,7 @@ pub async fn await_nominee(session: &Session, seat: ReplicaId) -> Result<()> {
         }
     };
     timeout(session.timeout, waiting).await.ok().with_context(|| {
-        format!("the nominee for {seat} is not ready. It must be running, and have its shard's state and history. Try again when it has")
+        format!("the learner for {seat} is not ready. It must be running, and have its shard's state and history. Try again when it has")
     })
 }
 
@@ -107,7 +107,7 @@ pub async fn replace(session: &Session, mut seats: Vec<ReplicaId>) -> Result<Ans
 
     let mut nominations = changes::founding(folder)?;
     for &Successor { seat, key, ref address, .. } in unseated() {
-        if network.nominee(seat).is_none_or(|it| it.key != key) {
+        if network.learner(seat).is_none_or(|it| it.key != key) {
             let site = changes::holder(folder, seat)?.site.clone();
             nominations.push(Change::Nominate { seat, key, address: address.clone(), site });
         }
@@ -116,7 +116,7 @@ pub async fn replace(session: &Session, mut seats: Vec<ReplicaId>) -> Result<Ans
         return Ok(setback);
     }
     for Successor { seat, .. } in unseated() {
-        if let Err(late) = await_nominee(session, *seat).await {
+        if let Err(late) = await_learner(session, *seat).await {
             return Ok(Answer::error(Verdict::Unknown, late));
         }
     }

@@ -62,7 +62,7 @@ fn of_changes(changes: &[Change], network: &Network) -> String {
             seat.shard
         ),
         Change::Seat { seat, key } => {
-            format!("Seat {seat} goes to its nominee, and its old key is retired.\n      key {key}")
+            format!("Seat {seat} goes to its learner, and its old key is retired.\n      key {key}")
         }
         Change::Halt { shard } => format!(
             "Shard {shard} is halted: no shard takes what it sends, until it is resumed. Sign only if its operators say that it is lost."

@@ -6,7 +6,7 @@
 //! | Where | The trace |
 //! |---|---|
 //! | The stores | A backup beyond a gap, a later segment, or a spoiled object that may have been either |
-//! | The shard's replicas and nominees | One that still runs, and has a later block |
+//! | The shard's replicas and learners | One that still runs, and has a later block |
 //! | Gateways | One has shown a later block's certificate to a replica that runs |
 //! | Receipts | One that a later block certifies |
 //! | Every other shard | It took a batch or an acknowledgement from a later block |
@@ -128,8 +128,8 @@ pub async fn run(args: Args) -> Result<Answer> {
         let old =
             network.manifest().resumes.iter().filter(|it| it.shard == shard).map(|it| it.height);
         let resumed = network.resumes(shard).map(|(_, it)| it.height).chain(old).max();
-        let (holders, nominees) = witnesses::ask(network.latest(), &credentials, shard).await;
-        if let Some(later) = if_later(holders.shown.max(nominees.shown)) {
+        let (holders, learners) = witnesses::ask(network.latest(), &credentials, shard).await;
+        if let Some(later) = if_later(holders.shown.max(learners.shown)) {
             let trace = format!(
                 "Shard {shard} is rebuilt to block {height}, but a gateway or another witness has shown its replicas block {later}."
             );
@@ -143,7 +143,7 @@ pub async fn run(args: Args) -> Result<Answer> {
             ("a backup", findings.latest.as_ref().map(Rank::of)),
             ("a segment", last_in_segments(&archives, &rebuilt.ledger, &mut spoiled).await?),
             ("a replica that still runs", holders.held),
-            ("a nominee", nominees.held),
+            ("a learner", learners.held),
             ("a receipt", headers.filter(|it| it.shard == shard).map(Rank::of).max()),
             ("an earlier resume", resumed.map(|height| Rank { height, ..reached })),
         ];

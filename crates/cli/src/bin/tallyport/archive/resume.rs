@@ -122,11 +122,11 @@ impl FromStr for FreshKey {
 }
 
 /// Asks other replicas for the amendment that names a key which was made after genesis, unless the manifest has it.
-/// A fresh key waits for that. A nominee asks once, as its folder may be from before its nomination.
+/// A fresh key waits for that. A learner asks once, as its folder may be from before its nomination.
 pub fn await_amendment(replica: &Path) -> Result<()> {
     let fresh = FreshKey::read(replica);
-    let nominee = || fs::read_to_string(replica.join("key.pub")).ok()?.trim().parse().ok();
-    let Some(key) = fresh.map(|it| it.key).or_else(nominee) else { return Ok(()) };
+    let learner = || fs::read_to_string(replica.join("key.pub")).ok()?.trim().parse().ok();
+    let Some(key) = fresh.map(|it| it.key).or_else(learner) else { return Ok(()) };
     for attempt in 0_u64.. {
         let folder = NetworkFolder::open(&replica.join("../.."))?;
         if folder.network().last_entry_of(&key).is_some() || (fresh.is_none() && attempt > 0) {

@@ -1,4 +1,4 @@
-//! The latest blocks that a shard's running replicas and nominees know of.
+//! The latest blocks that a shard's running replicas and learners know of.
 
 use std::{collections::BTreeSet, sync::Arc};
 
@@ -20,7 +20,7 @@ pub struct Known {
     pub shown: Option<Rank>,
 }
 
-/// Asks the holders of the shard's seats, and their nominees.
+/// Asks the holders of the shard's seats, and their learners.
 pub async fn ask(
     network: &Arc<Network>,
     credentials: &Credentials,
@@ -28,7 +28,7 @@ pub async fn ask(
 ) -> (Known, Known) {
     tokio::join!(
         ask_each(Contacts::of_client(network.clone()), credentials, shard),
-        ask_each(Contacts::of_nominees(network.clone(), shard), credentials, shard),
+        ask_each(Contacts::of_learners(network.clone(), shard), credentials, shard),
     )
 }
 

@@ -19,6 +19,9 @@ use crate::{
     layout::count,
 };
 
+/// The unit's `ProtectHome` and `PrivateTmp` hide these, and no `ReadWritePaths` opens them again.
+const HIDDEN_FOLDERS: [&str; 5] = ["/home", "/root", "/run/user", "/tmp", "/var/tmp"];
+
 #[derive(clap::Args)]
 pub struct Args {
     /// This machine's folder
@@ -68,10 +71,40 @@ fn advice(dir: &Path, location: &str) -> String {
         Location::Url(_) => "The AWS_* variables of this shell, with the keys, are saved in \
                              archive.toml. The service needs no environment."
             .to_owned(),
-        Location::Folder(_) if !Path::new(&store).starts_with(dir) => format!(
-            "The unit lets replicas write only in their own folder, and hides /home and /tmp. For \
-             this store it needs the line ReadWritePaths={store}"
+        Location::Folder(_) => advice_on_folder(dir, Path::new(&store)),
+        Location::Bucket(_) => String::new(),
+    }
+}
+
+fn advice_on_folder(dir: &Path, store: &Path) -> String {
+    if store.starts_with(dir) {
+        return String::new();
+    }
+    match HIDDEN_FOLDERS.into_iter().find(|it| store.starts_with(it)) {
+        Some(hidden) => format!(
+            "The unit hides {hidden} from its replicas, so they cannot use this store if systemd \
+             starts them. For that, choose a folder elsewhere, such as /mnt/archive."
         ),
-        Location::Folder(_) | Location::Bucket(_) => String::new(),
+        None => format!(
+            "The unit lets replicas write only in their own folder. For this store it needs the \
+             line ReadWritePaths={}",
+            store.display()
+        ),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_line_is_advised_for_a_store_that_the_unit_hides() {
+        let advice = |store| advice("/var/lib/tallyport".as_ref(), store);
+        for store in ["/home/operator/archive", "/root/archive", "/tmp/archive"] {
+            assert!(!advice(store).contains("ReadWritePaths"), "{store}");
+            assert!(advice(store).contains("choose a folder elsewhere"), "{store}");
+        }
+        assert!(advice("/homes/archive").ends_with("ReadWritePaths=/homes/archive"));
+        assert_eq!(advice("/var/lib/tallyport/archive"), "");
     }
 }

@@ -68,10 +68,10 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
         ));
     }
     for &replica in &held {
-        let nominee = folder.network().nominee(replica);
+        let learner = folder.network().learner(replica);
         let (restarted, event, does) =
-            if nominee.is_some() && nominee == folder.entry_of_held(replica) {
-                (restart_nominee(&local, replica, &args).await, "running", "runs")
+            if learner.is_some() && learner == folder.entry_of_held(replica) {
+                (restart_learner(&local, replica, &args).await, "running", "runs")
             } else {
                 (restart(&local, replica, &args).await, "voting", "votes")
             };
@@ -95,7 +95,7 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
     Ok(Answer::new(Verdict::Success, headline, json!({ "event": "restarted", "replicas": held })))
 }
 
-/// Whether it is a nominee that was dropped, or a new key that has yet to be nominated.
+/// Whether it is a learner that was dropped, or a new key that has yet to be nominated.
 fn has_no_role(local: &LocalNetwork, me: ReplicaId) -> bool {
     let (folder, network) = (local.folder(), local.folder().network());
     match folder.entry_of_held(me) {
@@ -105,7 +105,7 @@ fn has_no_role(local: &LocalNetwork, me: ReplicaId) -> bool {
             made.is_some_and(|it| network.last_entry_of(&it).is_none()) && local.pid(me).is_none()
         }
         Some(entry) => {
-            network.nominee(me) != Some(entry)
+            network.learner(me) != Some(entry)
                 && network.epochs().all(|it| it.replica_with_key(&entry.key).is_none())
         }
     }
@@ -130,8 +130,8 @@ async fn restart(local: &LocalNetwork, me: ReplicaId, args: &Args) -> Result<Dur
     is_back.then(|| began.elapsed()).ok_or_else(|| not_back(folder, me))
 }
 
-/// A nominee has no vote, so its shard can do without it. It is back once it listens.
-async fn restart_nominee(local: &LocalNetwork, me: ReplicaId, args: &Args) -> Result<Duration> {
+/// A learner has no vote, so its shard can do without it. It is back once it listens.
+async fn restart_learner(local: &LocalNetwork, me: ReplicaId, args: &Args) -> Result<Duration> {
     let began = Instant::now();
     end(local, me)?;
     let back = repeat(args.timeout(), async || local.pid(me).ok_or(())).await;

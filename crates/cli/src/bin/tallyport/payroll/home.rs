@@ -19,7 +19,7 @@ pub trait Home {
     /// Makes a request with a new id.
     fn sign(&self, transfer: Transfer, once: Once) -> Result<SignedRequest, Error>;
 
-    /// Sends a request, and returns its receipt or its withdrawal's. There is none if it has been given
+    /// Sends a request, and returns its receipt or its cancellation's. There is none if it has been given
     /// up, which is safe at any time: if it does take its key, the next attempt meets it there.
     async fn settle(&self, signed: SignedRequest) -> Result<Option<Receipt>, Error>;
 

@@ -1,6 +1,6 @@
 //! Taking a payroll's name over, and paying what it has not paid.
 //!
-//! A run *opens* the name with a withdrawal that takes its key [`OPENING`](super::plan::OPENING) from the
+//! A run *opens* the name with a cancellation that takes its key [`OPENING`](super::plan::OPENING) from the
 //! holder that it has listed. Every attempt at a line names an opening, and home starts it only while that
 //! holds the key. So once a run has opened, a new list has all that earlier runs can ever pay. That keeps two
 //! files from each paying their own version of a line, and a delayed request from paying a declined one.
@@ -177,10 +177,10 @@ impl<H: Home> Payer<'_, H> {
 
     /// Returns the opening's id, unless another has come first.
     async fn open(&self, tag: u64, after: Option<RequestId>) -> Result<Option<RequestId>, Stop> {
-        // A withdrawal needs a body, which nothing looks at.
+        // A cancellation needs a body, which nothing looks at.
         let leg = Leg { account: self.plan.occasion.employer, amount: Amount(1) };
         let once = Once { tag, after, ..self.plan.once() };
-        let opening = self.home.sign(Transfer::redemption(leg), once)?.request.withdrawal();
+        let opening = self.home.sign(Transfer::redemption(leg), once)?.request.cancellation();
         let id = opening.key.id;
         match self.home.settle(opening.into()).await?.and_then(|it| it.claimed_outcome()) {
             None | Some(Outcome::Void(Void::Held { .. })) => Ok(None),
@@ -252,8 +252,8 @@ impl<H: Home> Payer<'_, H> {
             let Some(receipt) = timeout_at(deadline, self.home.settle(attempt)).await?? else {
                 continue;
             };
-            // What home has no room for is withdrawn, which is no try. Those attempts share one patience.
-            let is_try = !receipt.request.is_withdrawal();
+            // What home has no room for is cancelled, which is no try. Those attempts share one patience.
+            let is_try = !receipt.request.is_cancellation();
             holder = match receipt.claimed_outcome() {
                 Some(Outcome::Void(Void::Held { holder })) => {
                     Some(self.fetch(holder).await?.ok_or(Stop::Doubt(Doubt::TooOld))?)

@@ -1,7 +1,7 @@
 //! The status of a transaction that the register speaks for. `None` leaves it to its once-keys.
 //!
 //! **A transaction's status is that of the request under which the register has its names.** The first copy to come
-//! decides which request that is. A sound copy is sent under it. A first copy that has a fault is withdrawn under it,
+//! decides which request that is. A sound copy is sent under it. A first copy that has a fault is cancelled under it,
 //! so that no later copy can pay.
 //!
 //! The switch to format 3 closes the register. A name that was filed by then still pays only by its filed request, and
@@ -231,7 +231,7 @@ impl Call<'_> {
         Ok(Filed::All { filings, is_first: false })
     }
 
-    /// How a filed id stands, for a call that sends no payment under it. An unused one is withdrawn if it
+    /// How a filed id stands, for a call that sends no payment under it. An unused one is cancelled if it
     /// `is_own`, or if it has expired or is [stranded](STRANDED_MS): whoever filed it may have died.
     async fn conclude(&self, id: RequestId, is_own: bool) -> Result<Verdict, Refusal> {
         if let Some(verdict) = self.look_up(id).await? {
@@ -245,8 +245,8 @@ impl Call<'_> {
             |date_ms| request.has_expired(date_ms) || id.time_ms() > date_ms + STRANDED_MS;
         // Whatever comes of these, the lookup below has the ledger's word.
         if is_own || is_untimely(self.in_time(dispatcher.compared_date_ms()).await?) {
-            let withdrawal = dispatcher.client.decide(request.withdrawal().into());
-            _ = dispatcher.by(self.deadline.ends, withdrawal).await;
+            let cancellation = dispatcher.client.decide(request.cancellation().into());
+            _ = dispatcher.by(self.deadline.ends, cancellation).await;
         } else {
             let key = RequestKey { submitter: cooperative, id };
             let ends = self.deadline.wait_ends.min(self.deadline.history_ends());

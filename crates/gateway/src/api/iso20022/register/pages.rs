@@ -1,6 +1,6 @@
 //! The [register's](super) pages, as the ledger keeps them.
 //!
-//! A page is a withdrawal, so it moves no money and makes no entry. Its id says which page it is, and its credits
+//! A page is a cancellation, so it moves no money and makes no entry. Its id says which page it is, and its credits
 //! spell its contents. Changing any of this would let a transaction that has paid pay again.
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
@@ -85,7 +85,7 @@ impl Page {
             reference: "ISO 20022 register".to_owned(),
             ..Transfer::default()
         };
-        Request::new(cooperative, place.id(), 0, Action::Transfer(body)).withdrawal()
+        Request::new(cooperative, place.id(), 0, Action::Transfer(body)).cancellation()
     }
 
     pub fn of(request: &Request) -> Option<Self> {

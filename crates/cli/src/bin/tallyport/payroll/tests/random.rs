@@ -74,10 +74,10 @@ fn no_payee_is_paid_twice_whoever_pays() {
 }
 
 #[test]
-fn each_payee_is_paid_once_though_clients_withdraw_attempts() {
+fn each_payee_is_paid_once_though_clients_cancel_attempts() {
     for draw in [edits, corrections, other_payers, rivals] {
         assert_every_seed_holds(draw, |world| {
-            (world.has_lapses, world.has_withdrawals) = (true, true)
+            (world.has_lapses, world.has_cancellations) = (true, true)
         });
     }
 }

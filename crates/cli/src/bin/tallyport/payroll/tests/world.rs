@@ -40,8 +40,8 @@ pub struct World {
     began: Instant,
     /// Whether a request may lapse once its run has stopped waiting for it. Otherwise it always reaches a block.
     pub has_lapses: bool,
-    /// Whether a client may withdraw what it has sent, as under overload. Either can then be first.
-    pub has_withdrawals: bool,
+    /// Whether a client may cancel what it has sent, as under overload. Either can then be first.
+    pub has_cancellations: bool,
     state: RefCell<State>,
 }
 
@@ -121,7 +121,7 @@ impl World {
             certificate,
             began,
             has_lapses: false,
-            has_withdrawals: false,
+            has_cancellations: false,
             state,
         };
         world.network.shards().for_each(|shard| world.block(shard));
@@ -200,7 +200,7 @@ impl World {
 
     /// Resolves once a transfer has been sent, and keeps it out of blocks for this long.
     pub async fn keep_back_a_transfer(&self, spell: Duration) {
-        let is_transfer = |it: &Request| it.transfer().is_some() && !it.is_withdrawal();
+        let is_transfer = |it: &Request| it.transfer().is_some() && !it.is_cancellation();
         loop {
             sleep(Duration::from_millis(1)).await;
             let waiting = &mut self.state.borrow_mut().waiting;
@@ -518,10 +518,12 @@ impl Home for Link<'_> {
             sent.entry(digest).or_insert_with(Instant::now);
             let delay =
                 if !*is_calm && rng.random_bool(0.15) { spell(rng) } else { Duration::ZERO };
-            if self.world.has_withdrawals && !signed.request.is_withdrawal() && rng.random_bool(0.5)
+            if self.world.has_cancellations
+                && !signed.request.is_cancellation()
+                && rng.random_bool(0.5)
             {
                 let late = if rng.random() { spell(rng) } else { Duration::ZERO };
-                waiting.push((Instant::now() + late, signed.request.clone().withdrawal().into()));
+                waiting.push((Instant::now() + late, signed.request.clone().cancellation().into()));
             }
             waiting.push((Instant::now() + delay, signed.clone()));
         }

@@ -1,0 +1,22 @@
+# T57. With syncs of 200 ms and failing replicas, transfers take over 10 s
+
+**Status.** Open.
+
+**This is open.** It costs time, and every audit balanced. An independent test, by a language model, found it while trying the fix of [T30](t30-slow-disks-under-churn.md).
+
+**How it shows.** Two replicas of each of two shards are paused or restarting at any time, and none lies. That is [the script](../scripts/core/churn-on-slow-disks.sh) with `SYNC=200`.
+
+| Run | Median, s | Longest, s | Refused or aborted |
+|---|---:|---:|---:|
+| Real processes, no failures | 3.6 | 6.8 | 0 of 788 |
+| Real processes, seeds 1 and 2 | 4.7, 4.7 | 13.3, 11.0 | 72 and 4 of 785 |
+| T30's simulated case at 200 ms, seeds 202 and 203 | 2.9, 2.6 | 13.2, 14.9 | 41 and 168 of about 5,900 |
+| The same with `voting=broadcast` | 2.4, 3.7 | 13.9, 14.9 | 12 and 105 |
+
+The load's own loop was at most 25 ms late, so it was no want of CPU.
+
+**Cause.** It was not traced. It is probably that of [T8](t8-slow-disks.md): three syncs in each view leave about 3 s to spare, which a few lost views use up.
+
+**Tried.** Only the last row. No code was changed.
+
+**Test.** `so_it_is_while_leaders_fail_though_syncs_take_200_ms` is marked.
