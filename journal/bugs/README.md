@@ -1,7 +1,7 @@
 # Bugs
 
 `scripts/journal-index` generates this page from the entries. [The journal's README](../README.md) says where to start.
-The open bugs are the [known issues](../../docs/known-issues.md).
+The open bugs are the [known issues](../../README.md#known-issues).
 
 ## Reviews
 

@@ -69,7 +69,7 @@ The real networks still wait for the simulated tests, and those that flood or st
 
 ## Files that everyone changed
 
-The known issues have [a page](../../docs/known-issues.md). Each entry of the journal has its own topic and status, from which a script makes [the index](../README.md).
+The known issues have [a page](../../README.md#known-issues). Each entry of the journal has its own topic and status, from which a script makes [the index](../README.md).
 No test requires that index to be current, since every change would then have to make it again, and would conflict as before.
 
 ## Wrong guesses

@@ -8,7 +8,7 @@ They are listed roughly in the order in which they were fixed.
 **Status.** Record. Each row gives the fix as it was made, and later designs have replaced some: quotas by
 [one scheduler](one-scheduler.md), the client's limits by [allowances](allowances.md), early votes by
 [standing votes](standing-votes.md), and capped history by [the archive](a-catalog-in-the-ledger.md).
-The bugs that were found in `a315713` and later are not here, and have [a file each](../bugs/README.md). The [README](../../docs/known-issues.md) lists those that are open.
+The bugs that were found in `a315713` and later are not here, and have [a file each](../bugs/README.md). The [README](../../README.md#known-issues) lists those that are open.
 
 **Key numbers.** There are over a hundred rows. The [first review of the ledger](ledger-bugs.md) found five more.
 

@@ -48,7 +48,7 @@ Its judge also objected that a gateway of 76339acc has no `booked_ms` and no loo
 **Moves.** In seed 4 the slowest payment took 1.0 s without faults, and 2.1 s while replicas failed. In seed 18, at the highest load, those were 6.4 and 5.8 s.
 
 **Floods.** Seeds 8 to 12 made blocks small, which did not overload anything, since a frame is not split. Seed 16 put all 14 replicas on one shared core, which did.
-It refused 178,166 payments, and none of those paid or spent its key. All but one were the flooding cooperative's. Calls took up to 25 s, as the [known issues](../../docs/known-issues.md) say of starved replicas.
+It refused 178,166 payments, and none of those paid or spent its key. All but one were the flooding cooperative's. Calls took up to 25 s, as the [known issues](../../README.md#known-issues) say of starved replicas.
 Repeats of paid keys fared badly there: 11,783 got a 503, and 1,226 a 429, of which 600 were in batches that were refused whole. A gateway looks up only [1,024 at once](../../docs/limits.md).
 In seed 12, four payments of a quiet neighbour of the flood got a 429 while everything failed. That was not traced.
 

@@ -769,7 +769,7 @@ Two ran at once, on four cores each. **The 32-core machine was busy with builds 
 
 ### What was broken
 
-All three are [known issues](../../docs/known-issues.md).
+All three are [known issues](../../README.md#known-issues).
 
 1. **`long-cut` broke P4 and P7, by T7.** 230 transfers that had a 202 ended as `too_late`, which has no certificate. For 70 s, the home of 185 was cut off, and so was the gateway of the other 45.
    One more, which nobody repeated, was never decided, and a later repeat got `too_late`. None of them paid.
@@ -921,7 +921,7 @@ Keys that must never pay were sent 66 to 200 s late, so the edge at 60 s was not
    2,696 requests never had an outcome, and 83 of them stayed in flight to that shard, with their payers debited. It happened without starvation too, when a replica under load was wiped and killed as soon as it was ready, and two others were then wiped.
    On a copy of the disks, the [runbook's cure](../../docs/runbook.md#a-stalled-shard) started the shard again. Most of that run's final statements and balances could not be had, so its commits and reads were held against its feeds, which agreed with them.
    Amnesia now [ends before the first vote](../../docs/protocol.md#restarting-a-replica). Both that short way and run 208 were [tried again](#checked-again-on-654ca50), and no shard stopped.
-   Miss 2 remains, as the [known issues](../../docs/known-issues.md) T1 and T16, and miss 3 as T6. The cause of miss 4 without faults was [found and fixed](../bugs/t5-displaced-pulses.md).
+   Miss 2 remains, as the [known issues](../../README.md#known-issues) T1 and T16, and miss 3 as T6. The cause of miss 4 without faults was [found and fixed](../bugs/t5-displaced-pulses.md).
 2. **When CPU was short, 931 requests took 10 to 16.5 s**, in five runs. In each of those, replicas at times spent over four fifths of a second waiting for a core.
    The three runs with payrolls on top break [an assumption](../../docs/protocol.md#ten-seconds-under-overload) on purpose. The other two were starved, and had liars or crashes as well. Starvation without those cost at most 6.0 s.
 3. **Of 230,000 repeats of decided keys, 1,515 got a 429.** Of those, 1,477 came from gateways that were [short of CPU](../../docs/gateway.md#threads-and-a-shortage-of-cpu), which refuse whatever the key.

@@ -138,7 +138,7 @@ fn ids_after(mark: &str, paths: Vec<PathBuf>) -> BTreeSet<String> {
 fn the_known_issues_and_limits_are_those_whose_tests_are_expected_to_fail() {
     let mut marked = ids_after("#[known_issue(", files(".rs"));
     marked.extend(ids_after("@pytest.mark.xfail(reason=\"known issue ", files(".py")));
-    let lists = ["docs/known-issues.md", "SECURITY.md"].map(|it| ROOT.join(it));
+    let lists = ["README.md", "SECURITY.md"].map(|it| ROOT.join(it));
     assert_eq!(ids_after("- **", lists.into()), marked);
 }
 

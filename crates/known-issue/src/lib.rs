@@ -1,4 +1,4 @@
-//! The mark of a test that is expected to fail, because it shows a bug of `docs/known-issues.md`.
+//! The mark of a test that is expected to fail, because it shows one of the README's known issues.
 
 use proc_macro::{Delimiter, Group, TokenStream, TokenTree};
 

@@ -7,11 +7,11 @@ from fnmatch import fnmatch
 from pathlib import Path
 
 HERE = Path(__file__).parents[1]
-ISSUES = HERE.parents[1] / "docs/known-issues.md"
+ISSUES = HERE.parents[1] / "README.md"
 
 
 def open_issues():
-    """The entries of known-issues.toml whose ids docs/known-issues.md still lists as open."""
+    """The entries of known-issues.toml whose ids the README still lists as open."""
     listed = re.findall(r"\*\*([A-Z]\d+)\b", ISSUES.read_text())
     issues = tomllib.loads((HERE / "known-issues.toml").read_text()).get("issue", [])
     return [issue for issue in issues if issue["id"] in listed]
