@@ -4,7 +4,7 @@
 
 **Status.** In force.
 
-**Decision.** The manual has only what a user or an operator needs, in the field's words. An internal bound or rule is documented once, in the comment of its constant or module. The last version of the longer pages, with the table of all internal bounds, is in `bca9922`.
+**Decision.** The manual has only what a user or an operator needs, in the field's words. An internal bound or rule is documented once, in the comment of its constant or module. The longer pages, with the table of all internal bounds, are in `61b9ab9`.
 
 ## The problem
 

@@ -110,3 +110,5 @@ The typical second's p99 was 40, 47, 50 and 50 ms in the four quarters.
 ## Method
 
 The machines are virtual, and have 8 cores unless it says otherwise. Their speeds differ by up to a factor of two, and their traffic goes through tunnels on their own cores. [The scripts](../scripts/machines) are kept.
+
+The commits between `61b9ab97` and release 0.3.0 were squashed into `046401e0`, so those that this record names are not in the history.

@@ -93,3 +93,5 @@ Each version used its own lab and its own `scripts/measure`, so a schedule's lia
     scripts/measure NAME --seed SEED --seconds 18 --workload national --rate 100000
     scripts/measure NAME --seed SEED --seconds 15 --gateways [--providers]
     scripts/measure NAME --seed SEED --seconds 16 --shards 10 --gateways --has-room --rate RATE [--workload WORKLOAD | --faults FAULTS]
+
+The commits between `61b9ab97` and release 0.3.0 were squashed into `046401e0`, so those that this record names are not in the history.

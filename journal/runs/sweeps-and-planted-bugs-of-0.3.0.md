@@ -82,3 +82,5 @@ No `#[ignore]` and no skip has been added since `76339acc`. Each new expected fa
 
 The switches that are off by default are the trial format, the timeline's log, and a client's `stands_witness` and `coalesces_wakeups`.
 The last two did not name their journal entries, and one gave a cost that it no longer had. Both comments are corrected.
+
+The commits between `61b9ab97` and release 0.3.0 were squashed into `046401e0`, so those that this record names are not in the history.

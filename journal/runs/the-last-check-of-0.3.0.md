@@ -74,3 +74,5 @@ so the new command pays such a payroll, once, as 0.1.0 did on a machine without 
 
 The list of promises marks what is not judged. Among this release's features that is returns by pacs.004, opting out of names, the five and seven days of once-keys, full tables of keys,
 and moves together with power cuts, wrong clocks or real distance.
+
+The commits between `61b9ab97` and release 0.3.0 were squashed into `046401e0`, so those that this record names are not in the history.
