@@ -184,7 +184,7 @@ pub use work::Work;
 
 /// The *wire*: the version of all that is said on links. Programs run side by side if they have one
 /// [in common](Versions::of_wires), and refuse each other if not. Unlike [`Manifest::version`], it is no part of the network id.
-pub const WIRE_VERSION: u8 = 9;
+pub const WIRE_VERSION: u8 = 10;
 
 /// The oldest wire that this program speaks. Later ones only add messages, which a program of this one drops.
 pub const OLDEST_WIRE_VERSION: u8 = 7;

@@ -35,7 +35,7 @@ fn one_format_later(words: &str) -> String {
     block(RUNBOOK, words)
         .replace("format 3", "format 4")
         .replace("Format 2", "Format 3")
-        .replace("2 to 3, wire 7 to 9", "2 to 4, wire 7 to 10")
+        .replace("2 to 3, wire 7 to 10", "2 to 4, wire 7 to 11")
 }
 
 impl Deployment {
@@ -122,7 +122,7 @@ fn machines_are_upgraded_in_turn_and_a_format_is_switched_on_with_no_failed_tran
     // One machine is upgraded, which is too few, and goes back.
     net.install(&hosts[0]);
     net.restart(&hosts[0]);
-    let upgraded = format!("(format 2 to 4, wire 7 to 10): {}", net.seats(&hosts[0]).join(" "));
+    let upgraded = format!("(format 2 to 4, wire 7 to 11): {}", net.seats(&hosts[0]).join(" "));
     net.scratch.run("status --dir auditor").says("Format 3 is in force").says(&upgraded);
     let seat = net.replicas(&hosts[0]).folder().held()[0];
     let port = net.replicas(&hosts[0]).folder().network().replica(seat).unwrap().address.clone();
