@@ -23,6 +23,9 @@ pub trait Home {
     /// up, which is safe at any time: if it does take its key, the next attempt meets it there.
     async fn settle(&self, signed: SignedRequest) -> Result<Option<Receipt>, Error>;
 
+    /// Does `work`, unless a shard is resumed from a backup before it has ended.
+    async fn unless_resumed<F: Future>(&self, work: F) -> Option<F::Output>;
+
     /// Every key of a name.
     async fn list(&self, name: OnceName) -> Result<OnceRecords, Error>;
 
@@ -46,6 +49,10 @@ impl Home for Remote<'_> {
             settled = with_room(|| self.client.settle(signed.clone())) => settled,
             () = self.client.until_misdated(signed.request.key, None) => Ok(None),
         }
+    }
+
+    async fn unless_resumed<F: Future>(&self, work: F) -> Option<F::Output> {
+        self.client.unless_resumed(self.client.network(), work).await.ok()
     }
 
     async fn list(&self, name: OnceName) -> Result<OnceRecords, Error> {

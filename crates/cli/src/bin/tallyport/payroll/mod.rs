@@ -8,6 +8,7 @@
 
 mod dry_run;
 mod earlier;
+mod equal_lines;
 mod home;
 mod listing;
 mod paying;
@@ -29,7 +30,7 @@ use tallyport_protocol::{AccountId, Network, Opening};
 
 use self::{
     home::Remote,
-    paying::{Payer, Payment},
+    paying::{Payer, Payment, across_resumes},
     plan::{Occasion, Plan},
     sheet::Sheet,
     stop::{Refusal, Stop},
@@ -107,6 +108,7 @@ impl Args {
 pub async fn run(args: Args) -> Result<Answer> {
     let session = Session::open(&args.session);
     let network = session.as_ref().ok().map(|it| it.network().latest().clone());
+    let epoch = network.as_ref().map(|it| it.epoch());
     let (flags, file) = (args.flags_for(network.as_deref())?, args.file.display());
     let session = match session {
         Err(error) if !args.dry_run => return Ok(report::failure(error)),
@@ -128,9 +130,18 @@ pub async fn run(args: Args) -> Result<Answer> {
     let plan = Plan::new(occasion, transfers, unpaid.transpose()?);
     let mut payments = vec![Payment::default(); plan.lines.len()];
     let paying = async {
-        let paying = pay(&args, &session, &sheet, &plan, &mut payments);
-        let paid = Interrupt::catch()?.unless_raised(Box::pin(paying)).await;
-        paid.unwrap_or(Err(Stop::Doubt(Doubt::Interrupted)))
+        let mut interrupt = Interrupt::catch()?;
+        args.receipts.iter().try_for_each(|folder| report::check_folder(folder))?;
+        if !matches!(session.network().genesis().opening, Opening::Inherited { .. }) {
+            earlier::check_opening(session.network(), plan.occasion.date_ms)?;
+        }
+        let client = session.connect_for(&sheet.accounts(employer))?;
+        let home = Remote { client: &client, cooperative: employer.cooperative };
+        across_resumes(&home, &mut payments, async |payments| {
+            let paying = pay(&args, &session, epoch, &home, &sheet, &plan, payments);
+            interrupt.unless_raised(paying).await.unwrap_or(Err(Stop::Doubt(Doubt::Interrupted)))
+        })
+        .await
     };
     let stop = match paying.await {
         Err(Stop::Refusal(refusal)) if payments.iter().all(|it| it.sent.is_empty()) => {
@@ -138,26 +149,23 @@ pub async fn run(args: Args) -> Result<Answer> {
         }
         paid => paid.err(),
     };
-    let run = report::Run { session: &session, occasion: &plan.occasion, payments, stop };
+    let run = report::Run::new(&session, &plan.occasion, payments, stop);
     Ok(run.answer(args.line_by_line.then_some(&sheet), args.receipts.as_deref()))
 }
 
+/// `epoch` is that of the manifest by which the sheet was read.
 async fn pay(
     args: &Args,
     session: &Session,
+    epoch: Option<u32>,
+    home @ &Remote { client, .. }: &Remote<'_>,
     sheet: &Sheet,
     plan: &Plan,
     payments: &mut [Payment],
 ) -> Result<(), Stop> {
     let Occasion { employer, date_ms, .. } = plan.occasion;
-    args.receipts.iter().try_for_each(|folder| report::check_folder(folder))?;
-    if !matches!(session.network().genesis().opening, Opening::Inherited { .. }) {
-        earlier::check_opening(session.network(), date_ms)?;
-    }
-    let epoch = session.network().epoch();
-    let client = session.connect_for(&sheet.accounts(employer))?;
-    home::await_pulse(&client, employer.cooperative, session.timeout).await?;
-    if client.network().epoch() != epoch {
+    home::await_pulse(client, employer.cooperative, session.timeout).await?;
+    if Some(client.network().epoch()) != epoch {
         // The council may have named the currency.
         let checked = args.flags_for(Some(client.network())).and_then(|it| sheet.check(&it));
         checked.map_err(|it| Stop::Refusal(Refusal::Other(it.to_string())))?;
@@ -166,8 +174,7 @@ async fn pay(
         return Err(earlier::awaits_switch());
     }
 
-    let home = Remote { client: &client, cooperative: employer.cooperative };
-    let payer = Payer { home: &home, plan, patience: session.timeout };
+    let payer = Payer { home, plan, patience: session.timeout };
     let listing = payer.list(payments).await?;
     listing.admit(plan)?;
     let has_lines = !listing.records.is_empty();
@@ -176,7 +183,7 @@ async fn pay(
         earlier::check_opening(client.network(), date_ms)?;
     }
     if !(client.network().first().has_format_3() || (listing.is_of(plan) && has_lines)) {
-        earlier::check_payments(&client, args, session, sheet, plan, has_lines).await?;
+        earlier::check_payments(client, args, session, sheet, plan, has_lines).await?;
     }
     if !listing.is_finished(plan) {
         Session::check_clock(client.check_clock(employer.cooperative), session.timeout).await?;

@@ -1,6 +1,6 @@
 //! Taking a payroll's name over, and paying what it has not paid.
 //!
-//! A run *opens* the name with a cancellation that takes its key [`OPENING`](super::plan::OPENING) from the
+//! A run *opens* the name with a cancellation that takes its key [`OPENING`] from the
 //! holder that it has listed. Every attempt at a line names an opening, and home starts it only while that
 //! holds the key. So once a run has opened, a new list has all that earlier runs can ever pay. That keeps two
 //! files from each paying their own version of a line, and a delayed request from paying a declined one.
@@ -18,9 +18,10 @@ use tallyport_protocol::{
 use tokio::time::{Instant, timeout, timeout_at};
 
 use super::{
+    equal_lines,
     home::Home,
-    listing::{Listing, is_committed},
-    plan::{Line, Plan},
+    listing::{Listing, may_pay},
+    plan::{Line, OPENING, Plan},
     stop::Stop,
 };
 use crate::ending::Doubt;
@@ -44,7 +45,7 @@ pub struct Payment {
 pub enum Progress {
     #[default]
     Unknown,
-    /// No request had taken its key when this run looked, and this run has sent none.
+    /// No request had taken its key when this run looked, nothing else can have paid it, and this run has sent none.
     Unsent,
     /// Home has committed this request, whose receipt has yet to come.
     InFlight(RequestId),
@@ -56,7 +57,7 @@ pub enum Progress {
 pub struct Holder {
     pub id: RequestId,
     pub abort: Option<Reason>,
-    tag: u64,
+    pub tag: u64,
     /// It has none if it has been pruned, or was decided on an earlier network.
     pub receipt: Option<Box<Receipt>>,
 }
@@ -81,9 +82,30 @@ impl Holder {
         Some(Self { id: record.holder, abort, tag: record.tag, receipt: None })
     }
 
+    /// The end-to-end id that it has paid with, unless its receipt is gone.
+    pub fn end_to_end(&self) -> Option<&str> {
+        Some(&self.receipt.as_ref()?.request.transfer()?.end_to_end)
+    }
+
     /// Whether its abort says something against the payment itself.
     pub fn is_decline(&self) -> bool {
         self.abort.is_some_and(|reason| !reason.is_transient())
+    }
+}
+
+/// Makes a run, and begins it again from nothing after each resume, which may have undone all that it had learnt.
+pub async fn across_resumes(
+    home: &impl Home,
+    payments: &mut [Payment],
+    mut run: impl AsyncFnMut(&mut [Payment]) -> Result<(), Stop>,
+) -> Result<(), Stop> {
+    loop {
+        if let Some(ended) = home.unless_resumed(Box::pin(run(payments))).await {
+            return ended;
+        }
+        for payment in &mut *payments {
+            (payment.progress, payment.tries) = (Progress::Unknown, 0);
+        }
     }
 }
 
@@ -103,20 +125,53 @@ struct Round<'a> {
 }
 
 impl<H: Home> Payer<'_, H> {
-    /// Lists the name, and notes what that shows of each line.
+    /// Lists the name, and notes the lines that this alone shows paid.
     pub async fn list(&self, payments: &mut [Payment]) -> Result<Listing, Stop> {
         let listed = timeout(self.patience, self.home.list(self.plan.once().name)).await??;
-        let listing = Listing::new(self.plan, listed);
-        for (payment, record) in payments.iter_mut().zip(listing.lines()) {
-            let id = record.filter(|_| is_committed(record)).map(|it| it.holder);
+        let listing = Listing::new(listed);
+        let grouped = HashSet::<_>::from_iter(self.plan.groups.iter().flatten());
+        for (number, (line, payment)) in self.plan.lines.iter().zip(payments).enumerate() {
+            let is_own = !grouped.contains(&number) && listing.has_paid(line.key);
+            let id = is_own.then(|| listing.records[&line.key].holder);
             payment.progress = match (&payment.progress, id) {
-                (Progress::Ended(holder), Some(id)) if holder.id == id => continue,
+                (Progress::Ended(Holder { abort: None, .. }), _) => continue,
                 (_, Some(id)) => Progress::InFlight(id),
-                _ if record.is_none() && payment.sent.is_empty() => Progress::Unsent,
                 _ => Progress::Unknown,
             };
         }
         Ok(listing)
+    }
+
+    /// Gives each line its key, and notes which are unsent. Only a listing that has admitted the plan can show that.
+    async fn assign(&self, listing: &Listing, payments: &mut [Payment]) -> Result<Vec<u64>, Stop> {
+        let grouped = Vec::from_iter(self.plan.groups.iter().flatten().copied());
+        let known = HashMap::<_, _>::from_iter(grouped.iter().filter_map(|&it| {
+            let Progress::Ended(holder) = &payments[it].progress else { return None };
+            Some((holder.id, holder))
+        }));
+        let records = grouped.iter().filter_map(|&it| {
+            listing.records.get_key_value(&self.plan.lines[it].key).filter(|it| may_pay(it.1))
+        });
+        let holders = stream::iter(records).map(async |(&key, record)| {
+            let holder = match known.get(&record.holder) {
+                Some(&holder) => holder.clone(),
+                None => self.with_receipt(self.holder_of(record).await?).await?,
+            };
+            Ok::<_, Stop>((key, holder))
+        });
+        let mut paid: HashMap<_, _> = holders.buffer_unordered(WINDOW).try_collect().await?;
+        paid.retain(|_, it| it.abort.is_none());
+        let keys = equal_lines::assign(self.plan, &paid)?;
+        for number in grouped {
+            payments[number].progress =
+                paid.remove(&keys[number]).map_or(Progress::Unknown, Progress::Ended);
+        }
+        for (payment, key) in payments.iter_mut().zip(&keys) {
+            if payment.sent.is_empty() && !listing.records.contains_key(key) {
+                payment.progress = Progress::Unsent;
+            }
+        }
+        Ok(keys)
     }
 
     /// Ends every line, given a listing that has [admitted](Listing::admit) the plan.
@@ -128,14 +183,16 @@ impl<H: Home> Payer<'_, H> {
         bar: &ProgressBar,
     ) -> Result<(), Stop> {
         if !listing.is_finished(self.plan) {
+            self.assign(&listing, payments).await?;
             listing = self.take_over(listing, payments).await?;
         }
         let declines = if retry_declined { None } else { Some(self.declines(&listing).await?) };
         loop {
+            let keys = self.assign(&listing, payments).await?;
             let under = listing.opening.as_ref().map(|it| it.holder);
             let round = Round { under, declines: declines.as_ref() };
             bar.reset();
-            let lines = self.plan.lines.iter().zip(&listing.keys).zip(&mut *payments);
+            let lines = self.plan.lines.iter().zip(&keys).zip(&mut *payments);
             let paying = stream::iter(lines).map(async |((line, key), payment)| {
                 if !matches!(payment.progress, Progress::Ended(_)) {
                     let record = listing.records.get(key);
@@ -161,12 +218,19 @@ impl<H: Home> Payer<'_, H> {
         let deadline = Instant::now() + self.patience;
         loop {
             let earlier = listing.opening.as_ref().map(|it| (it.holder, it.tag));
-            let opening = self.open(self.plan.tag, earlier.map(|it| it.0));
+            let opening = async {
+                if let Some(key) = listing.unnoted_figure(self.plan)
+                    && self.take(key, self.plan.tag, None).await?.is_none()
+                {
+                    return Ok(None);
+                }
+                self.take(OPENING, self.plan.tag, earlier.map(|it| it.0)).await
+            };
             if let Some(own) = timeout_at(deadline, opening).await?? {
                 let listed = self.list_again(payments).await;
                 // A line has started meanwhile that this file lacks, so the other file keeps the name.
                 if let (Err(Stop::Refusal(_)), Some((_, tag))) = (&listed, earlier) {
-                    _ = timeout(self.patience, self.open(tag, Some(own))).await;
+                    _ = timeout(self.patience, self.take(OPENING, tag, Some(own))).await;
                 }
                 return listed;
             }
@@ -175,11 +239,16 @@ impl<H: Home> Payer<'_, H> {
         }
     }
 
-    /// Returns the opening's id, unless another has come first.
-    async fn open(&self, tag: u64, after: Option<RequestId>) -> Result<Option<RequestId>, Stop> {
+    /// Takes a key with a cancellation, and returns its id unless another has come first.
+    async fn take(
+        &self,
+        line: u64,
+        tag: u64,
+        after: Option<RequestId>,
+    ) -> Result<Option<RequestId>, Stop> {
         // A cancellation needs a body, which nothing looks at.
         let leg = Leg { account: self.plan.occasion.employer, amount: Amount(1) };
-        let once = Once { tag, after, ..self.plan.once() };
+        let once = Once { line, tag, after, ..self.plan.once() };
         let opening = self.home.sign(Transfer::redemption(leg), once)?.request.cancellation();
         let id = opening.key.id;
         match self.home.settle(opening.into()).await?.and_then(|it| it.claimed_outcome()) {
@@ -201,11 +270,12 @@ impl<H: Home> Payer<'_, H> {
     /// The name's declines of what it has not paid. A later try that came to nothing has not lifted one,
     /// and nor has the payment of an equal line. So this follows those keys back through their earlier holders.
     async fn declines(&self, listing: &Listing) -> Result<HashMap<u64, Holder>, Stop> {
-        let unpaid = listing.records.values().filter(|it| !is_committed(Some(it)));
-        let lines = self.plan.lines.iter().map(|it| it.due).zip(listing.lines());
-        let (paid, owed): (Vec<_>, Vec<_>) = lines.partition(|it| is_committed(it.1));
-        let owed = HashSet::<_>::from_iter(owed.iter().map(|it| it.0));
-        let equal = paid.iter().filter(|it| owed.contains(&it.0)).filter_map(|it| it.1);
+        let unpaid = listing.records.iter().filter(|it| !listing.has_paid(*it.0)).map(|it| it.1);
+        let (paid, owed): (Vec<_>, Vec<_>) =
+            self.plan.lines.iter().partition(|it| listing.has_paid(it.key));
+        let owed = HashSet::<_>::from_iter(owed.iter().map(|it| it.due));
+        let equal = paid.iter().filter(|it| owed.contains(&it.due));
+        let equal = equal.map(|it| &listing.records[&it.key]);
         let chains = stream::iter(unpaid.chain(equal)).map(async |record| {
             let latest = self.with_receipt(self.holder_of(record).await?).await?;
             let (mut next, mut declines) = (Some(latest), Vec::new());
@@ -256,7 +326,14 @@ impl<H: Home> Payer<'_, H> {
             let is_try = !receipt.request.is_cancellation();
             holder = match receipt.claimed_outcome() {
                 Some(Outcome::Void(Void::Held { holder })) => {
-                    Some(self.fetch(holder).await?.ok_or(Stop::Doubt(Doubt::TooOld))?)
+                    let holder = self.fetch(holder).await?.ok_or(Stop::Doubt(Doubt::TooOld))?;
+                    // Its run has given equal lines other keys, so this one must list again.
+                    let its = (holder.tag, holder.end_to_end());
+                    if holder.abort.is_none() && its != (line.tag, Some(&line.transfer.end_to_end))
+                    {
+                        return Err(Stop::Superseded);
+                    }
+                    Some(holder)
                 }
                 Some(Outcome::Void(void)) => return Err(Stop::of_void(void)),
                 _ => {

@@ -1,6 +1,6 @@
 //! What a run has been asked to pay, and the once-keys under which it does.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 
 use tallyport_protocol::{AccountId, Amount, Once, OnceName, OnceTable, Transfer};
 
@@ -28,6 +28,8 @@ pub struct Plan {
     pub occasion: Occasion,
     /// Never empty.
     pub lines: Vec<Line>,
+    /// The places of each set of [equal payments](super::equal_lines) whose transfers differ, in the order of their keys.
+    pub groups: Vec<Vec<usize>>,
     /// The digest of its transfers, in whatever order.
     pub tag: u64,
     /// What the caller says is unpaid, if the file is a correction.
@@ -40,7 +42,7 @@ pub struct Line {
     /// The digest of its payees, their amounts and its reference. Its payers, its end-to-end id and its
     /// place may change, and it is still the same payment.
     pub due: u64,
-    /// The digest of that, and of how many equal payments come before it.
+    /// The digest of that, and of how many equal payments come before it. Lines of one group may exchange theirs.
     pub key: u64,
     /// The digest of that payment from those payers, against which a decline stands.
     pub tag: u64,
@@ -57,14 +59,22 @@ impl Plan {
         // Runs of one file agree on each key's transfer, however the file was sorted.
         let mut order = Vec::from_iter(lines.iter().map(digest).zip(0..));
         order.sort_unstable();
-        let mut repeats = HashMap::<u64, u32>::new();
+        let mut equal = BTreeMap::<u64, Vec<usize>>::new();
         for &(_, number) in &order {
             let Line { due, key, .. } = &mut lines[number];
-            let repeat = repeats.entry(*due).and_modify(|it| *it += 1).or_insert(1);
-            *key = Once::hash(&(*due, *repeat)).max(OPENING + 1);
+            let group = equal.entry(*due).or_default();
+            group.push(number);
+            *key = Once::hash(&(*due, group.len() as u32)).max(OPENING + 1);
         }
+        let differs = |it: &Vec<usize>| digest(&lines[it[0]]) != digest(&lines[it[it.len() - 1]]);
+        let groups = equal.into_values().filter(differs).collect();
         let tag = Once::hash(&Vec::from_iter(order.iter().map(|it| it.0)));
-        Self { occasion, lines, tag, unpaid }
+        Self { occasion, lines, groups, tag, unpaid }
+    }
+
+    /// The key that a correction takes before it pays anything, to show that its figure has been exact for its file.
+    pub fn figure_key(&self) -> Option<u64> {
+        Some(Once::hash(&("unpaid", self.tag, self.unpaid?)).max(OPENING + 1))
     }
 
     /// What its opening carries. A line's attempt differs only in its line, its tag, and its links.

@@ -2,6 +2,7 @@
 //! line unknown until something else is proved.
 
 use std::{
+    collections::HashSet,
     fs,
     path::{Path, PathBuf},
 };
@@ -27,13 +28,25 @@ use crate::{
 };
 
 pub struct Run<'a> {
-    pub session: &'a Session,
-    pub occasion: &'a Occasion,
-    pub payments: Vec<Payment>,
-    pub stop: Option<Stop>,
+    session: &'a Session,
+    occasion: &'a Occasion,
+    payments: Vec<Payment>,
+    stop: Option<Stop>,
+    /// This run's attempts, at any line.
+    sent: HashSet<RequestId>,
 }
 
-impl Run<'_> {
+impl<'a> Run<'a> {
+    pub fn new(
+        session: &'a Session,
+        occasion: &'a Occasion,
+        payments: Vec<Payment>,
+        stop: Option<Stop>,
+    ) -> Self {
+        let sent = payments.iter().flat_map(|it| &it.sent).copied().collect();
+        Self { session, occasion, payments, stop, sent }
+    }
+
     /// `sheet` is given if each of its lines is a transfer.
     pub fn answer(&self, sheet: Option<&Sheet>, receipts: Option<&Path>) -> Answer {
         let mut answer = sheet.map_or_else(|| self.as_one(), |sheet| self.by_line(sheet));
@@ -92,6 +105,10 @@ impl Run<'_> {
         self.holder(payment).map(|it| it.id).or(commit(payment))
     }
 
+    fn is_earlier(&self, payment: &Payment) -> bool {
+        commit(payment).is_some_and(|id| !self.sent.contains(&id))
+    }
+
     fn as_one(&self) -> Answer {
         let payment = &self.payments[0];
         if let Some(receipt) = self.receipt(payment) {
@@ -114,11 +131,14 @@ impl Run<'_> {
         for (line, payment) in sheet.lines.iter().zip(&self.payments) {
             let (result, id) = (self.result(payment), self.id(payment));
             let receipt = self.receipt(payment);
-            // An earlier file may have paid the line from another account.
+            // An earlier file may have paid the line from another account, or with another end-to-end id.
             let from = receipt.and_then(|it| it.request.account_of(0)).unwrap_or(line.from);
+            let end_to_end =
+                self.holder(payment).map_or(Some(&*line.end_to_end), Holder::end_to_end);
             let mut json = json!({
                 "line": line.number, "from": from, "to": line.to, "amount": line.amount,
-                "reference": line.reference, "id": id, "outcome": result,
+                "reference": line.reference, "end_to_end": end_to_end, "id": id,
+                "outcome": result,
             });
             let mut text = result.to_owned();
             if let Some(reason) = self.holder(payment).and_then(|it| it.abort) {
@@ -131,7 +151,10 @@ impl Run<'_> {
                 }
             } else if result == "committed" {
                 paid = paid.saturating_add(line.amount);
-                text += if is_earlier(payment) { " earlier" } else { "" };
+                text += if self.is_earlier(payment) { " earlier" } else { "" };
+                if let Some(other) = end_to_end.filter(|&it| it != line.end_to_end) {
+                    text += &format!(", with the end-to-end id {other:?}");
+                }
             }
             let (place, to) = (format!("line {}", line.number), format!("-> {}", line.to));
             let (amount, id) = (exponent.show(line.amount), id.map(|it| it.to_string()));
@@ -190,7 +213,7 @@ impl Run<'_> {
 
     fn with_earlier_runs(&self, mut answer: Answer) -> Answer {
         let (name, payments) = (&self.occasion.name, &self.payments);
-        let earlier = Vec::from_iter(payments.iter().filter(|it| is_earlier(it)));
+        let earlier = Vec::from_iter(payments.iter().filter(|it| self.is_earlier(it)));
         let paid_now = payments.iter().filter_map(commit).count() - earlier.len();
         let dates = |it: &Receipt| it.proofs.iter().map(|it| it.finality.header().time_ms).min();
         let paid_ms = earlier.iter().filter_map(|it| dates(self.receipt(it)?)).max();
@@ -235,10 +258,6 @@ fn commit(payment: &Payment) -> Option<RequestId> {
         Progress::InFlight(id) | Progress::Ended(Holder { id, abort: None, .. }) => Some(id),
         _ => None,
     }
-}
-
-fn is_earlier(payment: &Payment) -> bool {
-    commit(payment).is_some_and(|id| !payment.sent.contains(&id))
 }
 
 /// Makes the folder of `--receipts`, and fails if nothing can be written there.

@@ -13,7 +13,8 @@ pub const DUE_AGAIN: &str = "A new --name or --employer pays every line, those t
 pub const TO_CORRECT: &str = "To correct the payroll, keep its flags and every line that it has \
     paid, and take out any line that you have paid in another way. Then add --correction, and \
     --expect-unpaid with what your books say is still owed. Every line that is unpaid under this \
-    name is then paid.";
+    name is then paid. A payroll that has been paid as one transfer cannot grow, so pay further \
+    lines as a payroll of their own, without the paid ones.";
 
 const TOO_OLD: &str = "The payroll's --date is over 90 days past, so the ledger may have \
     forgotten what it has paid.\nTake out every line that the statements show paid, and give the \
@@ -99,7 +100,8 @@ impl Refusal {
             Self::OtherUnpaid(unpaid) => format!(
                 "the lines that are unpaid under this name add up to {}, and not to --expect-unpaid. \
                  Declined lines are among them.\nCompare the file with the statements, and take out \
-                 any line that you have paid in another way.",
+                 any line that you have paid in another way. A line that was returned still counts as \
+                 paid.",
                 exponent.show(*unpaid),
             ),
             Self::Other(text) => text.clone(),

@@ -160,3 +160,21 @@ fn a_payroll_has_the_keys_that_it_always_had() {
          (32387a09784c8261, 7e8d5e55e8e095eb), (ff50ebb092264d8a, ff499b4c9c2c1328)]"
     );
 }
+
+/// Its books count a returned line as owed.
+#[tokio::test(start_paused = true)]
+async fn an_unchanged_file_takes_no_figure_that_was_never_exact() {
+    let (world, [paid, declined]) = (World::calm(), ["2:1", "2:2"].map(wage));
+    let (office, wages) = (Office::new(&world), file(&[paid, declined], true));
+    let story = async {
+        world.change(declined.1, AccountChange::Freeze);
+        assert!(office.reports_a_decline(&wages).await);
+        world.change(declined.1, AccountChange::Unfreeze);
+        assert!(!office.run(&correction(&wages, 20)).await);
+        assert_eq!(world.credits(declined.1), []);
+        for (unpaid, is_taken) in [(10, true), (10, true), (20, false), (5, false), (0, true)] {
+            assert_eq!(office.run(&correction(&wages, unpaid)).await, is_taken, "{unpaid}");
+        }
+    };
+    world.during(story).await;
+}

@@ -3,6 +3,7 @@
 
 mod corrections;
 mod declines;
+mod equal_lines;
 mod outages;
 mod random;
 mod world;
@@ -15,7 +16,7 @@ use tokio::time::{Instant, timeout};
 
 use self::world::{Link, World};
 use super::{
-    paying::{Holder, Payer, Progress},
+    paying::{Holder, Payer, Progress, across_resumes},
     plan::{Occasion, Plan},
     sheet::{Line, Sheet},
     stop::{Refusal, Stop},
@@ -31,6 +32,8 @@ type Payment = (AccountId, AccountId, Amount);
 struct File {
     employer: AccountId,
     lines: Vec<Payment>,
+    /// The end-to-end ids of its first lines.
+    ids: Vec<String>,
     by_line: bool,
     /// What `--expect-unpaid` says, if it is a correction.
     unpaid: Option<Amount>,
@@ -38,7 +41,13 @@ struct File {
 
 /// A file of the employer 0:1.
 fn file(lines: &[Payment], by_line: bool) -> File {
-    File { employer: AccountId::new(0, 1), lines: lines.to_vec(), by_line, unpaid: None }
+    File {
+        employer: AccountId::new(0, 1),
+        lines: lines.to_vec(),
+        ids: Vec::new(),
+        by_line,
+        unpaid: None,
+    }
 }
 
 fn correction(of: &File, unpaid: u64) -> File {
@@ -46,9 +55,14 @@ fn correction(of: &File, unpaid: u64) -> File {
 }
 
 impl File {
+    fn times(&self, payee: AccountId) -> usize {
+        self.lines.iter().filter(|line| line.1 == payee).count()
+    }
+
     fn plan(&self, date_ms: u64) -> Plan {
-        let line = |(number, &(from, to, amount))| {
-            let (reference, end_to_end) = Default::default();
+        let line = |(number, &(from, to, amount)): (u64, _)| {
+            let end_to_end = self.ids.get(number as usize - 2).cloned().unwrap_or_default();
+            let reference = String::new();
             Line { number, from, to, amount, reference, end_to_end }
         };
         let sheet = Sheet { bytes: Vec::new(), lines: (2..).zip(&self.lines).map(line).collect() };
@@ -71,17 +85,34 @@ struct Office<'a> {
     declines: RefCell<Vec<(AccountId, Instant)>>,
     /// Each transfer that such a run reported as declined, with its employer.
     standing: RefCell<Vec<(AccountId, Transfer)>>,
+    /// What runs have reported against the ledger.
+    lies: RefCell<Vec<&'static str>>,
 }
 
 impl<'a> Office<'a> {
     fn new(world: &'a World) -> Self {
-        let (begun, declines, standing) = Default::default();
-        Self { world, date_ms: world.now_ms(), takes_advice: false, begun, declines, standing }
+        let (begun, declines, standing, lies) = Default::default();
+        Self {
+            world,
+            date_ms: world.now_ms(),
+            takes_advice: false,
+            begun,
+            declines,
+            standing,
+            lies,
+        }
     }
 
     /// Returns whether the run says that everyone is paid.
     async fn run(&self, file: &File) -> bool {
         self.run_with(file, 0, true).await
+    }
+
+    /// Returns whether a run would begin.
+    async fn admits(&self, plan: &Plan) -> bool {
+        let link = Link::new(self.world, plan.occasion.employer.cooperative, 0);
+        let listed = Payer { home: &link, plan, patience: PATIENCE }.list(&mut []).await;
+        listed.is_ok_and(|it| it.admit(plan).is_ok())
     }
 
     /// Returns whether the run, without `--retry-declined`, exits 1.
@@ -94,21 +125,31 @@ impl<'a> Office<'a> {
     /// [`Self::run`] on a machine whose clock is ahead by `skew_ms`.
     async fn run_with(&self, file: &File, skew_ms: i64, retry_declined: bool) -> bool {
         let (employer, plan, began) = (file.employer, file.plan(self.date_ms), Instant::now());
-        let mut link = Link::new(self.world, employer.cooperative, skew_ms);
+        let link = Link::new(self.world, employer.cooperative, skew_ms);
         if !retry_declined {
             let standing = self.standing.borrow().clone().into_iter();
-            link.barred = standing.filter(|it| it.0 == employer).map(|it| it.1).collect();
+            link.barred.replace(standing.filter(|it| it.0 == employer).map(|it| it.1).collect());
         }
         let mut payments = vec![super::Payment::default(); plan.lines.len()];
-        let run = async {
+        let run = across_resumes(&link, &mut payments, async |payments| {
+            let is_paid = |it: &Payment| self.world.credits(it.1).len() >= file.times(it.1);
+            let was_paid = Vec::from_iter(file.lines.iter().map(is_paid));
             // The command gives up on a shard that has no pulse. This goes on, with lists that may be old.
-            _ = timeout(Duration::from_secs(5), link.await_pulse()).await;
+            let is_fresh = timeout(Duration::from_secs(5), link.await_pulse()).await.is_ok();
             let payer = Payer { home: &link, plan: &plan, patience: PATIENCE };
-            let listing = payer.list(&mut payments).await?;
-            listing.admit(&plan)?;
-            self.begun.borrow_mut().push((employer, plan.tag));
-            payer.pay(listing, &mut payments, retry_declined, &ProgressBar::hidden()).await
-        };
+            let paying = async {
+                let listing = payer.list(payments).await?;
+                listing.admit(&plan)?;
+                self.begun.borrow_mut().push((employer, plan.tag));
+                payer.pay(listing, payments, retry_declined, &ProgressBar::hidden()).await
+            };
+            let ended = paying.await;
+            let mut lines = payments.iter().zip(was_paid).filter(|it| is_fresh && it.1);
+            if lines.any(|it| matches!(it.0.progress, Progress::Unsent)) {
+                self.lies.borrow_mut().push("a paid line was called unsent");
+            }
+            ended
+        });
         let unpaid = match run.await {
             Ok(()) => None,
             Err(Stop::Refusal(Refusal::OtherFile)) if self.takes_advice => {
@@ -127,6 +168,25 @@ impl<'a> Office<'a> {
             Progress::Ended(holder @ Holder { receipt: Some(_), .. }) => holder,
             _ => panic!("a run has finished without a line's receipt"),
         }));
+        let paid = || plan.lines.iter().zip(&holders).filter(|it| it.1.abort.is_none());
+        if paid().any(|(line, it)| {
+            !self.world.credits(line.transfer.credits[0].account).contains(&it.id)
+        }) {
+            self.lies.borrow_mut().push("a line was called paid, and the ledger lacks it");
+        }
+        let sent = |it: &Holder| it.receipt.as_ref()?.request.transfer().cloned();
+        let told = |transfer: &Transfer| {
+            paid()
+                .filter(|it| it.0.transfer == *transfer && sent(it.1).as_ref() == Some(transfer))
+                .count()
+        };
+        for transfer in plan.lines.iter().map(|it| &it.transfer) {
+            let due = plan.lines.iter().filter(|it| it.transfer == *transfer).count();
+            let made = paid().filter(|it| sent(it.1).as_ref() == Some(transfer)).count();
+            if told(transfer) < due.min(made) {
+                self.lies.borrow_mut().push("a line's payment was reported as another line's");
+            }
+        }
         for (line, holder) in plan.lines.iter().zip(&holders).filter(|it| it.1.abort.is_some()) {
             let payees = line.transfer.credits.iter().map(|leg| (leg.account, began));
             self.declines.borrow_mut().extend(payees);

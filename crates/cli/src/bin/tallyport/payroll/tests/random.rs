@@ -1,7 +1,7 @@
 //! Payrolls at random: files that are edited, sorted, copied and run in both modes, on several machines
 //! at once, with kills, wrong clocks and [faults](super::world). No payee is paid twice, what is paid fits one
-//! file, no decline hides an earlier request or is tried again unasked, and once the faults are over some file
-//! can be finished.
+//! file, no decline hides an earlier request or is tried again unasked, every report agrees with the ledger, and once the
+//! faults are over some file can be finished.
 //!
 //! | Files | Have |
 //! |---|---|
@@ -9,6 +9,7 @@
 //! | `corrections` | A bad line that is corrected, a line that is due twice, and two employers with one name |
 //! | `other_payers` | Other payers in each, of any cooperative |
 //! | `rivals` | Their own payees for some lines |
+//! | `equal_lines` | Some of one payee's equal lines, which differ in their payers or end-to-end ids |
 //!
 //! `PAYROLL_SEEDS=1000..6000 cargo test --workspace --bin tallyport payroll` runs other seeds.
 
@@ -24,7 +25,7 @@ use tallyport_protocol::{AccountChange, AccountId, Amount, CooperativeId, ShardI
 use tokio::time::{sleep, timeout};
 
 use super::{
-    File, Office, Payment,
+    File, Office, Payment, correction,
     world::{COOPERATIVES, World},
 };
 use crate::payroll::plan::LIFETIME_MS;
@@ -82,6 +83,44 @@ fn each_payee_is_paid_once_though_clients_cancel_attempts() {
     }
 }
 
+#[test]
+fn each_of_several_equal_lines_is_paid_once_by_its_own_payer_and_with_its_own_id() {
+    assert_every_seed_holds(equal_lines, |_| {});
+    assert_every_seed_holds(equal_lines, |world| {
+        (world.has_lapses, world.has_cancellations) = (true, true)
+    });
+}
+
+#[test]
+fn a_run_reports_nothing_that_a_resume_has_undone() {
+    for draw in [corrections, equal_lines] {
+        assert_every_seed_holds(|rng| Files { resumes: 3, ..draw(rng) }, |_| {});
+    }
+}
+
+/// A file with four equal lines and one other, and two that have some of them.
+fn equal_lines(rng: &mut ChaCha8Rng) -> Files {
+    let (_, payee, amount) = payments(rng)[0];
+    let (has_ids, first) = (rng.random_bool(0.6), rng.random_range(6..12));
+    let mut all = Vec::from_iter((0..4).map(|it| {
+        let payer = AccountId::new(0, first + if has_ids { rng.random_range(0..2) } else { it });
+        let id = if has_ids { rng.random::<u32>().to_string() } else { String::new() };
+        ((payer, payee, amount), id)
+    }));
+    all.push((
+        (all[0].0.0, AccountId::new(rng.random_range(0..COOPERATIVES), 2), amount),
+        String::new(),
+    ));
+    let payments = Vec::from_iter(all.iter().map(|it| it.0));
+    let version = |size| {
+        all.shuffle(rng);
+        let (lines, ids): (Vec<_>, _) = all[..size].iter().cloned().unzip();
+        File { ids, ..file(payments[0].0, &lines, true) }
+    };
+    let files = [5, 3, 2].map(version).into();
+    Files { payments, files, complete: 1, are_distinct: true, ..Files::default() }
+}
+
 /// Three files that differ in their order and their payers.
 fn other_payers(rng: &mut ChaCha8Rng) -> Files {
     let (mut payments, by_line) = (payments(rng), rng.random_bool(0.7));
@@ -94,12 +133,12 @@ fn other_payers(rng: &mut ChaCha8Rng) -> Files {
         file(payments[0].0, &lines, by_line)
     };
     let files = (0..3).map(version).collect();
-    Files { payments, files, complete: 3, is_old: false }
+    Files { payments, files, complete: 3, ..Files::default() }
 }
 
 fn edits(rng: &mut ChaCha8Rng) -> Files {
     let (payments, are_copies) = (payments(rng), rng.random_bool(0.4));
-    Files { files: versions(rng, &payments, are_copies), payments, complete: 0, is_old: false }
+    Files { files: versions(rng, &payments, are_copies), payments, complete: 0, ..Files::default() }
 }
 
 /// Three files, each of which has the first line as the others do, and may have its own payee in any other.
@@ -116,9 +155,10 @@ fn rivals(rng: &mut ChaCha8Rng) -> Files {
     let mut payments = Vec::from_iter(files.iter().flat_map(|it| it.lines.clone()));
     payments.sort_by_key(|it| it.1);
     payments.dedup_by_key(|it| it.1);
-    Files { payments, files, complete: 0, is_old: false }
+    Files { payments, files, complete: 0, ..Files::default() }
 }
 
+#[derive(Default)]
 struct Files {
     payments: Vec<Payment>,
     files: Vec<File>,
@@ -126,6 +166,11 @@ struct Files {
     complete: usize,
     /// Whether the payroll's time runs out during the story.
     is_old: bool,
+    /// Whether each of the first file's transfers is due once, and no file has any other. Runs then overlap more,
+    /// and some payers' requests are slow.
+    are_distinct: bool,
+    /// How often the shards are resumed from a backup.
+    resumes: usize,
 }
 
 /// Every transfer needs a payer at the employer's cooperative. So where one has none, its first payer
@@ -140,7 +185,7 @@ fn file(employer: AccountId, lines: &[Payment], by_line: bool) -> File {
             transfer[0].0 = AccountId { cooperative: own, member };
         }
     }
-    File { employer, lines, by_line, unpaid: None }
+    File { employer, lines, ids: Vec::new(), by_line, unpaid: None }
 }
 
 /// Returns in how many seeds the ledger has dropped keys.
@@ -175,7 +220,7 @@ async fn play(
 ) -> Result<(), String> {
     let (mut world, mut rng) = (World::new(seed), ChaCha8Rng::seed_from_u64(!seed));
     prepare(&mut world);
-    let Files { payments, files, complete, is_old } = draw(&mut rng);
+    let Files { payments, files, complete, is_old, are_distinct, resumes } = draw(&mut rng);
     let mut office = Office { takes_advice: true, ..Office::new(&world) };
     if is_old {
         office.date_ms -= LIFETIME_MS - rng.random_range(0..100_000);
@@ -183,8 +228,13 @@ async fn play(
     }
 
     let mut start = Duration::ZERO;
+    let gaps_ms: &[u64] =
+        if are_distinct { &[3_000, 6_000] } else { &[50, 2_000, 30_000, 100_000] };
+    for line in payments.iter().filter(|_| are_distinct) {
+        world.delays.borrow_mut().insert(line.0, pick(&mut rng, &[1_000, 12_000]));
+    }
     let runs = Vec::from_iter((0..RUNS).map(|_| {
-        start += pick(&mut rng, &[50, 2_000, 30_000, 100_000]);
+        start += pick(&mut rng, gaps_ms);
         let skew_ms = if rng.random_bool(0.2) { rng.random_range(-25_000..25_000) } else { 0 };
         let run = office.run_with(files.choose(&mut rng).unwrap(), skew_ms, rng.random());
         let (start, life) = (start, pick(&mut rng, &[3_000, 20_000, 200_000, 200_000]));
@@ -201,10 +251,26 @@ async fn play(
             office.run(watched).await;
         }
     };
+    let spells =
+        Vec::from_iter((0..resumes).map(|_| {
+            [&[30_000][..], &[10_000], &[1_000, 5_000, 50_000]].map(|it| pick(&mut rng, it))
+        }));
+    let losses = async {
+        for [patience, late, lost] in spells {
+            // Most backups are made while a run is paying, and waits for one line.
+            _ = timeout(patience, world.keep_back_a_transfer(late)).await;
+            let backup = world.back_up();
+            sleep(lost).await;
+            world.resume(backup);
+            // Those may be undone too.
+            drop((office.declines.take(), office.standing.take()));
+        }
+    };
     let story = async {
         let watch = timeout(start + Duration::from_secs(150), watch);
-        _ = tokio::join!(join_all(runs), watch, meddle(&world, &mut rng, payments[0].1));
+        _ = tokio::join!(join_all(runs), watch, losses, meddle(&world, &mut rng, payments[0].1));
         world.end_faults();
+        world.delays.take();
         world.change(payments[0].1, AccountChange::Unfreeze);
         // By then all that was kept back has come.
         sleep(Duration::from_secs(200)).await;
@@ -212,6 +278,10 @@ async fn play(
         for (number, file) in files.iter().enumerate() {
             if office.run(file).await {
                 finished.push(file);
+                let too_much = correction(file, 1_000).plan(office.date_ms);
+                if office.admits(&too_much).await {
+                    return Err(format!("file {number} took a figure that was never owed"));
+                }
             } else if number < complete {
                 return Err(format!("file {number} could not be finished"));
             }
@@ -220,6 +290,16 @@ async fn play(
     };
     let finished = world.during(story).await?;
 
+    if let Some(lie) = office.lies.borrow().first() {
+        return Err((*lie).to_owned());
+    }
+    for line in files[0].plan(0).lines.iter().filter(|_| are_distinct) {
+        let made = world.transfers_to(line.transfer.credits[0].account);
+        let times = made.iter().filter(|&it| *it == line.transfer).count();
+        if times != 1 {
+            return Err(format!("one of several equal lines was paid {times} times"));
+        }
+    }
     for &(_, payee, _) in &payments {
         let credits = world.credits(payee);
         let times = |file: &File| file.times(payee);
@@ -251,12 +331,6 @@ async fn play(
         Err("no file could be finished".to_owned())
     } else {
         Ok(())
-    }
-}
-
-impl File {
-    fn times(&self, payee: AccountId) -> usize {
-        self.lines.iter().filter(|line| line.1 == payee).count()
     }
 }
 
@@ -330,7 +404,7 @@ fn corrections(rng: &mut ChaCha8Rng) -> Files {
         draft[bad].1.member = 63;
         files.push(file(own[0].0, &draft, by_line));
     }
-    Files { payments: [own, others].concat(), files, complete: 2, is_old: false }
+    Files { payments: [own, others].concat(), files, complete: 2, ..Files::default() }
 }
 
 /// For a while each, it may freeze a payee so that its line is declined, set every clock wrong, and

@@ -3,6 +3,7 @@
 //! The faults are all that liars and outages can do to a client that checks its proofs. A shard halts,
 //! or makes a single block and halts again. A stream between shards is held up. A request is kept back
 //! and put in a block at any later time. Each page of a list is of any block that the client has not seen past.
+//! And both shards may be resumed from a backup.
 
 use std::{
     cell::RefCell,
@@ -22,7 +23,10 @@ use tallyport_protocol::{
     OnceTable, Opening, Outcome, Receipt, Request, RequestId, RequestKey, Rules, ShardId,
     ShardProof, Side, Signature, SignedRequest, Transfer, Verified,
 };
-use tokio::time::{Instant, sleep, timeout};
+use tokio::{
+    sync::watch,
+    time::{Instant, sleep, timeout},
+};
 
 use crate::payroll::home::Home;
 
@@ -42,7 +46,10 @@ pub struct World {
     pub has_lapses: bool,
     /// Whether a client may cancel what it has sent, as under overload. Either can then be first.
     pub has_cancellations: bool,
+    /// How long the transfers of some payers take to reach a block.
+    pub delays: RefCell<BTreeMap<AccountId, Duration>>,
     state: RefCell<State>,
+    resumes: watch::Sender<()>,
 }
 
 struct State {
@@ -61,6 +68,10 @@ struct State {
     entries: BTreeMap<CooperativeId, Vec<Entry>>,
 }
 
+/// Both shards at one moment.
+pub struct Backup(Vec<Shard>, BTreeMap<RequestKey, Receipt>, BTreeMap<CooperativeId, Vec<Entry>>);
+
+#[derive(Clone)]
 struct Shard {
     ledger: Ledger,
     /// What each of its blocks has in each cooperative's table of payrolls, by height.
@@ -122,7 +133,9 @@ impl World {
             began,
             has_lapses: false,
             has_cancellations: false,
+            delays: RefCell::default(),
             state,
+            resumes: watch::Sender::new(()),
         };
         world.network.shards().for_each(|shard| world.block(shard));
         world
@@ -170,6 +183,30 @@ impl World {
         for shard in &mut state.shards {
             (shard.halted_until, shard.deaf_until, shard.stutters) = (self.began, self.began, 0);
         }
+    }
+
+    pub fn back_up(&self) -> Backup {
+        let State { shards, receipts, entries, .. } = &*self.state.borrow();
+        Backup(shards.clone(), receipts.clone(), entries.clone())
+    }
+
+    /// Undoes every block since a backup. No request outlasts that, since its frame has 3 s to start.
+    pub fn resume(&self, Backup(shards, receipts, entries): Backup) {
+        let state = &mut *self.state.borrow_mut();
+        for (shard, kept) in state.shards.iter_mut().zip(shards) {
+            (shard.ledger, shard.blocks) = (kept.ledger, kept.blocks);
+        }
+        (state.receipts, state.entries) = (receipts, entries);
+        state.barred.clear();
+        state.waiting.clear();
+        self.resumes.send_replace(());
+    }
+
+    /// The transfers that have credited an account.
+    pub fn transfers_to(&self, account: AccountId) -> Vec<Transfer> {
+        let (ids, state) = (self.credits(account), self.state.borrow());
+        let paid = state.receipts.values().filter(|it| ids.contains(&it.request.key.id));
+        paid.filter_map(|it| it.request.transfer().cloned()).collect()
     }
 
     /// Sets every clock forward or back.
@@ -408,12 +445,12 @@ pub struct Link<'a> {
     /// The employer's.
     cooperative: CooperativeId,
     /// The transfers that this run must not pay.
-    pub barred: Vec<Transfer>,
+    pub barred: RefCell<Vec<Transfer>>,
 }
 
 impl<'a> Link<'a> {
     pub fn new(world: &'a World, cooperative: CooperativeId, skew_ms: i64) -> Self {
-        Self { world, skew_ms, cooperative, seen: [1; 2].into(), barred: Vec::new() }
+        Self { world, skew_ms, cooperative, seen: [1; 2].into(), barred: RefCell::default() }
     }
 
     fn see(&self, shard: ShardId, blocks: usize) {
@@ -491,6 +528,18 @@ impl Home for Link<'_> {
         Ok(self.world.sign(request))
     }
 
+    async fn unless_resumed<F: Future>(&self, work: F) -> Option<F::Output> {
+        let mut resumes = self.world.resumes.subscribe();
+        tokio::select! {
+            biased;
+            _ = resumes.changed() => {}
+            output = work => return Some(output),
+        }
+        self.seen.replace([1; 2]);
+        self.barred.take();
+        None
+    }
+
     async fn list(&self, name: OnceName) -> Result<OnceRecords, Error> {
         let (mut first, mut second) = (self.table().await, self.table().await);
         let middle = name.line(self.world.state.borrow_mut().rng.random_range(1..u64::MAX));
@@ -511,7 +560,7 @@ impl Home for Link<'_> {
                 &mut *self.world.state.borrow_mut();
             let digest = signed.request.digest(&self.world.network);
             if !sent.contains_key(&digest)
-                && self.barred.iter().any(|it| Some(it) == signed.request.transfer())
+                && self.barred.borrow().iter().any(|it| Some(it) == signed.request.transfer())
             {
                 barred.insert(digest);
             }
@@ -525,7 +574,9 @@ impl Home for Link<'_> {
                 let late = if rng.random() { spell(rng) } else { Duration::ZERO };
                 waiting.push((Instant::now() + late, signed.request.clone().cancellation().into()));
             }
-            waiting.push((Instant::now() + delay, signed.clone()));
+            let payer = signed.request.account_of(0).filter(|_| !signed.request.is_cancellation());
+            let own = payer.and_then(|it| self.world.delays.borrow().get(&it).copied());
+            waiting.push((Instant::now() + delay + own.unwrap_or_default(), signed.clone()));
         }
         let _attempts = Attempts { world: self.world, signed };
         let misdated = async {
