@@ -52,18 +52,17 @@ const LAYOUT: Layout = Layout {
     ],
 };
 
-/// The start of a network's id, and a time after that of every id which one of its shards had decided by `decided_ms`.
-/// Its exponent follows, unless that is the default.
-pub fn origin(network: &Network, decided_ms: u64) -> String {
-    let closed_ms = closed_ms(network, decided_ms);
+/// The start of a network's id, and the latest of its shards' [`closed_ms`]. Its exponent follows, unless that is the default.
+pub fn origin(network: &Network, closed_ms: u64) -> String {
     let exponent =
         Some(network.exponent()).filter(|it| !it.is_default()).map(|it| format!("/{it}"));
     format!("{:.8}/{closed_ms}{}", network.id().to_string(), exponent.unwrap_or_default())
 }
 
-/// The time in that mark.
+/// A time after that of every id which a shard had decided by `decided_ms`, or which a network before this one has.
 pub fn closed_ms(network: &Network, decided_ms: u64) -> u64 {
-    decided_ms + u64::from(network.rules().id_lead_ms) + 1
+    let opened_ms = network.manifest().opened_ms.unwrap_or(0);
+    opened_ms.max(decided_ms + u64::from(network.rules().id_lead_ms) + 1)
 }
 
 /// What a file has.

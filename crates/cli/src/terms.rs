@@ -101,17 +101,20 @@ impl Terms {
         })
     }
 
-    /// Refuses once-keys that this network could not hold. Returns a warning for each table that is near its default limit.
+    /// Refuses positions and once-keys that this network could not hold. Returns a warning for each table that is near its default limit.
     pub fn check_room_for(&self, keys: &Inheritance) -> Result<Vec<String>> {
+        let heirs = keys.positions.keys().chain(keys.tables.keys().map(|(id, _)| id));
+        if let Some(&CooperativeId(id)) = heirs.max() {
+            ensure!(
+                id < self.cooperatives,
+                "cooperative {id} has once-keys, a position or a cap, so give --cooperatives {} or more",
+                u64::from(id) + 1
+            );
+        }
         let (mut warnings, mut totals) = (Vec::new(), BTreeMap::new());
         let shard_of = |cooperative| cooperative % u32::from(self.shards);
         for (&(CooperativeId(id), table), inherited) in &keys.tables {
             let (count, shard) = (inherited.records.len() as u64, shard_of(id));
-            ensure!(
-                id < self.cooperatives,
-                "cooperative {id} has once-keys, so give --cooperatives {} or more",
-                u64::from(id) + 1
-            );
             let total = totals.entry((shard, table)).or_insert(0);
             *total += count;
             ensure!(

@@ -24,8 +24,8 @@ pub struct NewNetwork {
     /// An export's closing.csv implies this
     #[arg(long, requires = "opening_csv")]
     pub successor: bool,
-    /// Open from an export's closing.csv without the once-keys.txt beside it. The network then pays no payroll
-    /// of an earlier date, and no new ISO 20022 transaction for five days
+    /// Open from an export's closing.csv without the once-keys.txt beside it. The network then has no positions or caps,
+    /// pays no payroll of an earlier date, and no new ISO 20022 transaction for five days
     #[arg(long, requires = "opening_csv")]
     without_once_keys: bool,
     /// The currency's ISO 4217 code, such as EUR [default: none, until the council names it]
@@ -52,9 +52,14 @@ impl NewNetwork {
         let mut books = self.opening.read_in(self.currency.clone(), chosen, None)?;
         if let (Some(books), Some(path)) = (&mut books, &self.opening.opening_csv)
             && books.are_closing
-            && !self.without_once_keys
         {
-            books.balances.inheritance = Some(inheritance(path, books.closed_ms)?);
+            if self.without_once_keys {
+                // Earlier releases left the time of a shard without accounts out of the balances' marks.
+                let closed_ms = opening::read_keys(path).ok().map(|it| it.closed_ms);
+                books.closed_ms = books.closed_ms.max(closed_ms);
+            } else {
+                books.balances.inheritance = Some(inheritance(path, books.closed_ms)?);
+            }
         }
         let exponent = books.as_ref().map_or(chosen, |it| it.exponent);
         ensure!(

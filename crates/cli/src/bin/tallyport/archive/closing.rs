@@ -11,14 +11,15 @@
 
 use std::{
     collections::{BTreeMap, BTreeSet},
-    io::{BufWriter, Write},
+    fs::File,
+    io::{BufRead, BufReader, BufWriter, Write},
     path::Path,
 };
 
 use anyhow::{Result, bail};
 use serde_json::json;
 use tallyport::{
-    durable::Draft,
+    durable::{Draft, folder_of},
     opening::{ONCE_KEYS, ORIGIN, closed_ms, origin},
 };
 use tallyport_ledger::{
@@ -59,7 +60,8 @@ const BALANCES: [(&str, Kind); 10] = [
 pub struct Closing {
     only: Option<CooperativeId>,
     table: Table<{ BALANCES.len() }>,
-    csv: BufWriter<Draft>,
+    /// The lines of the [`CSV`] without their mark, whose time is known only once every shard has been read.
+    lines: BufWriter<Draft>,
     keys: Inheritance,
     states: BTreeMap<ShardId, State>,
     /// The sum of the balances that are written.
@@ -78,12 +80,10 @@ struct State {
 impl Closing {
     pub fn create(folder: &Path, only: Option<CooperativeId>) -> Result<Self> {
         let table = Table::create(folder, "balances", BALANCES)?;
-        let mut csv = BufWriter::new(Draft::new(folder)?);
-        writeln!(csv, "account,balance,status,{ORIGIN}")?;
         Ok(Self {
             only,
             table,
-            csv,
+            lines: BufWriter::new(Draft::new(folder)?),
             keys: Inheritance::default(),
             states: BTreeMap::new(),
             total: 0,
@@ -98,7 +98,6 @@ impl Closing {
         // Block time may have stepped back, so the last block's says too little.
         let decided_ms =
             ledger.catalog().summaries().map(|it| it.dates.latest_ms).max().unwrap_or(0);
-        let origin = origin(network, decided_ms);
         for (id, account) in accounts.filter(|(id, _)| only.is_none_or(|it| it == id.cooperative)) {
             let (balance, status) = (account.balance.0, name(account.status));
             self.table.push([
@@ -121,7 +120,7 @@ impl Closing {
             ];
             let all = Vec::from_iter(restrictions.into_iter().flatten()).join(" ");
             let restriction = if all.is_empty() { status } else { &all };
-            writeln!(self.csv, "{id},{balance},{restriction},{origin}")?;
+            writeln!(self.lines, "{id},{balance},{restriction}")?;
             self.suspended.extend(is_suspended.then_some(id.cooperative));
             self.total += i128::from(balance);
             self.not_open += usize::from(account.status != AccountStatus::Open);
@@ -147,7 +146,7 @@ impl Closing {
         answer: Answer,
     ) -> Result<Answer> {
         let (is_all, is_one_moment) = (self.is_all(network), self.is_one_moment());
-        let Self { only, table, csv, keys, states, total, not_open, suspended, .. } = self;
+        let Self { only, table, lines, keys, states, total, not_open, suspended, .. } = self;
         let money = |sum: i128| network.exponent().show(sum);
         let positions = Vec::from_iter(states.values().map(|it| it.position.clone()));
         if let Some(id) =
@@ -182,7 +181,8 @@ impl Closing {
                 money(totals.in_flight)
             ),
             Some(totals) => {
-                out.add(CSV.to_owned(), csv.into_inner()?)?;
+                let csv = marked(lines.into_inner()?, &origin(network, keys.closed_ms))?;
+                out.add(CSV.to_owned(), csv)?;
                 let mut draft = Draft::new(out.folder)?;
                 draft.write_all(keys.to_text().as_bytes())?;
                 out.add(ONCE_KEYS.to_owned(), draft)?;
@@ -239,6 +239,16 @@ impl Closing {
                 .all(|(receiver, taken)| head(sent, receiver).sent == head(taken, sender).received)
         })
     }
+}
+
+/// The [`CSV`], with the same mark in each of these lines.
+fn marked(lines: Draft, origin: &str) -> Result<Draft> {
+    let mut csv = BufWriter::new(Draft::new(folder_of(lines.path()))?);
+    writeln!(csv, "account,balance,status,{ORIGIN}")?;
+    for line in BufReader::new(File::open(lines.path())?).lines() {
+        writeln!(csv, "{},{origin}", line?)?;
+    }
+    Ok(csv.into_inner()?)
 }
 
 fn name(status: AccountStatus) -> &'static str {
