@@ -15,9 +15,6 @@ use tallyport_protocol::ShardId;
 /// How many shards an audit holds in memory.
 const SHARDS_AT_ONCE: usize = 4;
 
-/// How often it begins again because a cooperative has moved meanwhile, whose accounts would count twice or not at all.
-const REREADS: usize = 2;
-
 /// A shard's whole state, as [`Client::snapshot`] downloads it.
 pub async fn state(client: &Client, shard: ShardId) -> Result<Ledger, Error> {
     client.snapshot(shard, restore).await
@@ -28,21 +25,28 @@ pub async fn state(client: &Client, shard: ShardId) -> Result<Ledger, Error> {
 ///
 /// Calls `progress` with each shard's position when it has been checked. One shard's outage
 /// fails the audit, but only after the others have shown what is in flight to it.
+///
+/// A cooperative that moves would count twice or not at all, so its homes are read again until it counts once.
 pub async fn audit(
     client: &Client,
     mut progress: impl FnMut(&Position),
 ) -> Result<Result<Totals, AuditError>, Error> {
-    let (mut positions, mut rereads) = (Vec::<Position>::new(), 0..REREADS);
+    let (mut positions, mut patience) = (Vec::<Position>::new(), None);
     // A shard that is added meanwhile may hold money that the others have paid it.
     loop {
         let network = client.network();
         if positions.len() == network.shards().len() {
-            if straddled(network, &positions).is_none() || rereads.next().is_none() {
-                return Ok(reconcile(network, &positions));
+            let totals = reconcile(network, &positions);
+            let Some(moving) = straddled(network, &positions).filter(|_| totals.is_ok()) else {
+                return Ok(totals);
+            };
+            if !patience.get_or_insert_with(|| client.patience()).awaits_another_try().await {
+                return Err(Error::Moving(moving));
             }
-            positions.clear();
+            positions.retain(|it| !network.has_lived_on(it.shard, moving));
         }
-        let shards = network.shards().skip(positions.len());
+        let is_unread = |shard: &ShardId| positions.iter().all(|it| it.shard != *shard);
+        let shards = Vec::from_iter(network.shards().filter(is_unread));
         match read_positions(client, shards, &mut progress).await? {
             Ok(more) => positions.extend(more),
             Err(violation) => return Ok(Err(violation)),
@@ -52,7 +56,7 @@ pub async fn audit(
 
 async fn read_positions(
     client: &Client,
-    shards: impl Iterator<Item = ShardId>,
+    shards: Vec<ShardId>,
     mut progress: impl FnMut(&Position),
 ) -> Result<Result<Vec<Position>, AuditError>, Error> {
     let mut checks = stream::iter(shards)

@@ -60,6 +60,9 @@ pub enum Error {
     /// A question got no verified answer in time. Nothing has changed.
     #[error("shard {0} gave no verified answer in time")]
     Unavailable(ShardId),
+    /// An audit found a cooperative's accounts on both of its shards, or on neither, until its deadline.
+    #[error("cooperative {0} is between two shards, so its accounts cannot be counted")]
+    Moving(CooperativeId),
     /// A search was cut short, which proves nothing. The same reader goes on where it stopped.
     #[error("the search did not finish in time, so what it looks for may or may not exist")]
     Unfinished,
@@ -106,6 +109,7 @@ impl Error {
                 | Self::InFlight { .. }
                 | Self::NeverDecided(_)
                 | Self::Unavailable(_)
+                | Self::Moving(_)
                 | Self::Unfinished
                 | Self::TooOld { .. }
                 | Self::Undone { .. }

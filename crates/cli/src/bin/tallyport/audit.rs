@@ -1,5 +1,7 @@
 //! `tallyport audit`: every shard's certified state, added up.
 
+use std::collections::BTreeMap;
+
 use anyhow::Result;
 use indicatif::{HumanCount, ProgressBar, ProgressStyle};
 use serde_json::json;
@@ -26,10 +28,10 @@ pub async fn run(args: Args) -> Result<Answer> {
     let template = ProgressStyle::with_template("{bar:28.green} {pos}/{len} shards checked")?;
     let bar = ProgressBar::new(session.network().shards().len() as u64).with_style(template);
     bar.tick();
-    let mut positions = Vec::new();
+    let mut positions = BTreeMap::new();
     let note = |position: &Position| {
-        bar.inc(1);
-        positions.push(position.clone());
+        positions.insert(position.shard, position.clone());
+        bar.set_position(positions.len() as u64);
     };
     let audited =
         session.unless_silent(&client, session.network().shards(), audit(&client, note)).await;
@@ -43,7 +45,7 @@ pub async fn run(args: Args) -> Result<Answer> {
         )),
         Err(error @ Error::Unavailable(out)) if !positions.is_empty() => {
             let in_flight =
-                positions.iter().filter_map(|it| it.in_flight_to.get(&out)).sum::<i128>();
+                positions.values().filter_map(|it| it.in_flight_to.get(&out)).sum::<i128>();
             let (answered, amount) =
                 (count(positions.len(), "shard"), session.network().exponent().show(in_flight));
             let text = format!(
