@@ -48,7 +48,13 @@ impl Archive {
         let network = self.live_network().proved().clone();
         let epoch = network.epoch();
         let kept = if doubts { 0 } else { self.kept_epoch() };
-        if epoch > kept && self.follow(rng).await? < epoch {
+        if epoch <= kept {
+            return Ok(());
+        }
+        let found = self.follow(rng).await?;
+        if found >= epoch {
+            self.store().sync(&self.epoch_name(found)).await?;
+        } else {
             let Some(enactment) = network.enactment(0) else { return Ok(()) };
             self.store().put(&self.epoch_name(epoch), encode(&enactment).into()).await?;
             if self.follow(rng).await? < epoch {

@@ -191,6 +191,11 @@ impl Archive {
         self.store.put(&self.segment_name(segment.head().number), segment.bytes().clone()).await
     }
 
+    /// Makes a segment that has been found there [durable](Store::sync).
+    pub(crate) async fn sync(&self, number: u64) -> Result<(), StoreFailure> {
+        self.store.sync(&self.segment_name(number)).await
+    }
+
     /// The index with this digest, if the copy of its carrier's indexes has it.
     pub async fn copied_index(
         &self,
@@ -218,13 +223,13 @@ impl Archive {
             Err(StoreFailure::BrokenOff(_)) => false,
             has_them => has_them?,
         };
-        if !has_them {
-            self.store.put(&name, Vec::from_iter(segment.indexes()).concat().into()).await?;
-            if !self.has_indexes(segment).await? {
-                return Err(StoreFailure::Failed(
-                    "indexes did not read back as they were written".to_owned(),
-                ));
-            }
+        if has_them {
+            return self.store.sync(&name).await;
+        }
+        self.store.put(&name, Vec::from_iter(segment.indexes()).concat().into()).await?;
+        if !self.has_indexes(segment).await? {
+            let why = "indexes did not read back as they were written";
+            return Err(StoreFailure::Failed(why.to_owned()));
         }
         Ok(())
     }

@@ -298,6 +298,10 @@ impl History {
         let Some((summary, indexes)) = self.describe(number, None).await else { return false };
         match self.fetch(&summary).await {
             Ok((_, carried)) if carried == indexes => {
+                if let Err(failure) = self.archive().sync(number).await {
+                    self.failed(&failure);
+                    return false;
+                }
                 self.verified(number, false);
                 self.0.writing.notify_one();
                 return true;

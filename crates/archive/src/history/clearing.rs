@@ -68,17 +68,18 @@ impl History {
         if has_dropped { self.write_inventory().await } else { Ok(()) }
     }
 
-    /// Whether the store's segment proves itself, and has each of these blocks.
+    /// Whether the store's segment proves itself, is durable, and has each of these blocks.
     async fn is_in_store(&self, number: u64, fragment: &Loose) -> bool {
         let Ok(segment) = self.get(number).await else { return false };
         let Ok(proved) = segment.prove(self.network(), &mut self.rng()) else { return false };
-        fragment.blocks().map(|block| &block.contents).all(|own| {
+        let has_all = fragment.blocks().map(|block| &block.contents).all(|own| {
             let found =
                 proved.blocks.iter().find(|it| it.finality.header() == own.finality.header());
             // Only the certificates may differ.
             found.is_some_and(|it| {
                 BlockDecisions { finality: own.finality.clone(), ..it.clone() } == *own
             })
-        })
+        });
+        has_all && self.archive().sync(number).await.is_ok()
     }
 }

@@ -24,7 +24,7 @@
 //! its whole segment has been read back from the store and found true. It is read back once more just
 //! before the file is dropped. Nothing here deletes from the store, or goes by a date in dropping.
 //!
-//! **Held.** History counts only once it is synced, or has been read in the store. Nothing is vouched
+//! **Held.** History counts only once it is synced, or has been read and synced in the store. Nothing is vouched
 //! for, reported as whole or dropped on the strength of anything less.
 //!
 //! **Proved.** Whatever comes from the store or from a peer is checked against certificates and the

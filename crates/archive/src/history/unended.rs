@@ -3,7 +3,7 @@
 //! A backup has the blocks since its first snapshot. If that is in the open segment, the blocks before it are only on
 //! disks, and a stalled shard never ends the segment. A resume would keep their payments, and lose their outcomes and entries.
 //!
-//! So a replica copies its open segment to `unended/INDEX` once that stops growing: at once if it is this run's first,
+//! So a replica copies its open segment to `unended/INDEX` before each snapshot that it uploads. It also does once that stops growing: at once if it is this run's first,
 //! since the store may be new, and otherwise once the shard stalls or the replica is told to stop. The backfill reads it when no peer has those blocks.
 //!
 //! After a resume the old copy may be all that is left of an earlier segment. It then moves to `unended/INDEX-SEGMENT`, until that is pruned.
@@ -83,13 +83,19 @@ impl History {
         Ok(true)
     }
 
-    /// The copy's blocks with these decisions, if it is of this segment. They have not been checked.
+    /// The first of these decisions and any that follow, from its own copy or another replica's in this store. They have not been checked.
     pub(super) async fn unended(
         &self,
         number: u64,
         wanted: &Range<u64>,
     ) -> Option<Vec<BlockDecisions>> {
-        self.copy().blocks(number, wanted).await.ok()
+        for index in (0..REPLICAS as u8).map(|it| (self.0.setup.index + it) % REPLICAS as u8) {
+            let blocks = Unended::of(self.archive(), index).blocks(number, wanted).await.ok()?;
+            if !blocks.is_empty() {
+                return Some(blocks);
+            }
+        }
+        None
     }
 
     fn copy(&self) -> Unended<'_> {

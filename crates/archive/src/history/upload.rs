@@ -18,6 +18,9 @@ const TURN: Duration = Duration::from_millis(500);
 /// How many segments are dealt with at once.
 pub(super) const AT_ONCE: usize = 4;
 
+/// How many a snapshot waits for. Fewer than that await their turns, unless the store has fallen behind.
+const BEFORE_SNAPSHOT: usize = 16;
+
 /// The pause after a failure.
 pub(super) const RETRY: Duration = Duration::from_secs(1);
 
@@ -61,19 +64,38 @@ impl History {
     /// Uploads every segment that has ended and then the open one, without waiting for its turn, until the store fails.
     /// The backup may name those segments, and nobody else fills the store of a replica that stops.
     pub async fn upload_at_last(&self) {
+        self.upload_now(usize::MAX).await;
+    }
+
+    /// The same, before a snapshot goes to the store. A backup makes no history again from before its snapshot.
+    /// A store that has fallen far behind gets only the newest segments, so that its snapshot is not held up.
+    pub async fn upload_for_snapshot(&self) {
+        self.upload_now(BEFORE_SNAPSHOT).await;
+    }
+
+    async fn upload_now(&self, most_files: usize) {
+        let (open, decisions) = self.holdings().open_decisions();
+        if self.secure_newest(most_files).await
+            && !decisions.is_empty()
+            && !self.copy_open(open).await
+        {
+            // It may have ended meanwhile.
+            self.secure_newest(most_files).await;
+        }
+    }
+
+    /// Returns whether the store has so many of the newest segments that have ended.
+    async fn secure_newest(&self, most_files: usize) -> bool {
         if self.holdings().unwritten() > 0 {
             self.sync().await;
         }
         let files = Vec::from_iter(self.holdings().unarchived());
-        for some in files.chunks(AT_ONCE) {
+        for some in files[files.len().saturating_sub(most_files)..].chunks(AT_ONCE) {
             if join_all(some.iter().map(|&file| self.secure(file))).await.contains(&false) {
-                return;
+                return false;
             }
         }
-        let (open, decisions) = self.holdings().open_decisions();
-        if !decisions.is_empty() {
-            self.copy_open(open).await;
-        }
+        true
     }
 
     /// Learns from the store how far an earlier run got, and from then on keeps it told. So a
@@ -201,7 +223,10 @@ impl History {
         };
         match self.get(number).await {
             Ok(found) => {
-                let Err(error) = check(&found) else { return Ok(false) };
+                let Err(error) = check(&found) else {
+                    archive.sync(number).await?;
+                    return Ok(false);
+                };
                 self.lose(number, &error);
                 // No accident leaves checksums true, so someone will want to look at it.
                 let name = format!("set-aside/{number}-{:?}", SET_ASIDE.hash(&found.bytes()[..]));

@@ -69,6 +69,10 @@ impl Store for Impatient {
         self.watch(self.store.put(name, bytes), !self.store.has_timeout())
     }
 
+    fn sync(&self, name: &str) -> Reply<()> {
+        self.limit(self.store.sync(name))
+    }
+
     fn delete(&self, name: &str) -> Reply<()> {
         self.limit(self.store.delete(name))
     }

@@ -1,12 +1,13 @@
 //! Objects by name.
 
+mod folder;
 mod impatient;
 mod location;
 mod memory;
 mod rationed;
 mod real;
 
-use std::ops::Range;
+use std::{future::ready, ops::Range};
 
 use bytes::Bytes;
 use futures::{FutureExt, TryFutureExt, future::BoxFuture, stream::BoxStream};
@@ -49,6 +50,12 @@ pub trait Store: Send + Sync + 'static {
 
     /// Creates or replaces an object, atomically and durably.
     fn put(&self, name: &str, bytes: Bytes) -> Reply<()>;
+
+    /// Makes an object that has been read as durable as a [put](Self::put) does. A folder also shows one whose put has failed
+    /// or was killed. A store that shows only durable objects has nothing to do.
+    fn sync(&self, _name: &str) -> Reply<()> {
+        ready(Ok(())).boxed()
+    }
 
     /// Removes an object, if it exists.
     fn delete(&self, name: &str) -> Reply<()>;

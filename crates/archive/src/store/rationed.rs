@@ -57,6 +57,10 @@ impl Store for Rationed {
         self.in_turn(self.store.put(name, bytes))
     }
 
+    fn sync(&self, name: &str) -> Reply<()> {
+        self.in_turn(self.store.sync(name))
+    }
+
     fn delete(&self, name: &str) -> Reply<()> {
         self.in_turn(self.store.delete(name))
     }

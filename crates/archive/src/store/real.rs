@@ -1,8 +1,6 @@
 //! A folder or an S3 bucket, through the `object_store` crate.
 
-use std::{
-    fmt::Display, fs, iter::successors, ops::Range, path::PathBuf, sync::Arc, time::Duration,
-};
+use std::{fmt::Display, io, iter::successors, ops::Range, sync::Arc};
 
 use bytes::Bytes;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream::BoxStream};
@@ -12,10 +10,7 @@ use object_store::{
     path::Path,
 };
 
-use super::{Location, Reply, Store, StoreFailure, rationed::Rationed};
-
-/// A write to a folder that has not been touched for so long was killed.
-const ABANDONED_AFTER: Duration = Duration::from_secs(3_600);
+use super::{Location, Reply, Store, StoreFailure, folder::Folder, rationed::Rationed};
 
 /// Opens the store at a [`Location`], which need not be up. Its operations need a tokio runtime.
 pub fn open_store(location: &str) -> Result<Arc<dyn Store>, StoreFailure> {
@@ -24,18 +19,30 @@ pub fn open_store(location: &str) -> Result<Arc<dyn Store>, StoreFailure> {
     let Location::Folder(path) = place else {
         return Ok(Arc::new(RealStore { objects, folder: None }));
     };
-    let folder = std::path::absolute(path).ok();
+    let folder = Some(Arc::new(Folder::new(std::path::absolute(path).map_err(failure)?)));
     Ok(Arc::new(Rationed::new(Arc::new(RealStore { objects, folder }))))
 }
 
 struct RealStore {
     objects: Arc<dyn ObjectStore>,
-    folder: Option<PathBuf>,
+    folder: Option<Arc<Folder>>,
 }
 
 impl RealStore {
     fn object(&self, name: &str) -> (Arc<dyn ObjectStore>, Path) {
         (self.objects.clone(), name.into())
+    }
+
+    /// Does something about an object, if the store is a folder.
+    #[expect(clippy::disallowed_methods, reason = "only a real folder takes a thread")]
+    fn in_folder(&self, name: &str, work: fn(&Folder, &str) -> io::Result<()>) -> Reply<()> {
+        let (folder, name) = (self.folder.clone(), name.to_owned());
+        let done = async move {
+            let Some(folder) = folder else { return Ok(()) };
+            let work = move || work(&folder, &name).map_err(|it| failure(format!("{name}: {it}")));
+            tokio::task::spawn_blocking(work).await.map_err(failure)?
+        };
+        done.boxed()
     }
 }
 
@@ -62,16 +69,27 @@ impl Store for RealStore {
 
     fn put(&self, name: &str, bytes: Bytes) -> Reply<()> {
         let (store, path) = self.object(name);
-        async move { store.put(&path, bytes.into()).await.map(drop).map_err(failure) }.boxed()
+        let (folder, rooting) = (self.folder.clone(), self.in_folder(name, Folder::root_folder_of));
+        let put = async move {
+            let put = store.put(&path, bytes.into()).await;
+            put.inspect_err(|_| folder.iter().for_each(|it| it.doubt())).map_err(failure)?;
+            rooting.await
+        };
+        put.boxed()
+    }
+
+    fn sync(&self, name: &str) -> Reply<()> {
+        self.in_folder(name, Folder::sync)
     }
 
     fn delete(&self, name: &str) -> Reply<()> {
         let (store, path) = self.object(name);
-        let folder = self.folder.as_ref().and_then(|it| Some(it.join(name).parent()?.to_owned()));
+        let sweep = self.in_folder(name, |folder, name| {
+            folder.sweep(name);
+            Ok(())
+        });
         let delete = async move {
-            if let Some(folder) = folder {
-                sweep(folder).await;
-            }
+            sweep.await?;
             if_found(store.delete(&path).await).map(drop)
         };
         delete.boxed()
@@ -85,23 +103,6 @@ impl Store for RealStore {
     fn has_timeout(&self) -> bool {
         self.folder.is_none()
     }
-}
-
-/// Removes what killed writes have left in a folder, if it can. `object_store` writes `NAME#1` and then
-/// renames it, and neither lists nor deletes such a name.
-#[expect(clippy::disallowed_methods, reason = "only a real folder is swept")]
-async fn sweep(folder: PathBuf) {
-    let is_abandoned = |file: &fs::DirEntry| {
-        file.file_name().to_str()?.split_once('#')?.1.parse::<u32>().ok()?;
-        Some(file.metadata().ok()?.modified().ok()?.elapsed().ok()? > ABANDONED_AFTER)
-    };
-    let sweep = move || {
-        let files = fs::read_dir(folder).into_iter().flatten().flatten();
-        files
-            .filter(|it| is_abandoned(it) == Some(true))
-            .for_each(|it| _ = fs::remove_file(it.path()));
-    };
-    _ = tokio::task::spawn_blocking(sweep).await;
 }
 
 /// An object is [broken off](StoreFailure::BrokenOff) if that happens twice, and the store then still answers.

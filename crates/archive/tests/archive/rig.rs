@@ -12,7 +12,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{
-    FutureExt, StreamExt,
+    FutureExt, StreamExt, TryFutureExt,
     future::{BoxFuture, ready},
     stream::BoxStream,
 };
@@ -40,6 +40,8 @@ pub struct Watched {
     pub is_down: AtomicBool,
     /// Whether it says that it has written what it has not.
     pub is_forgetful: AtomicBool,
+    /// Whether it fails to sync what it has written, and shows it all the same.
+    pub fails_syncs: AtomicBool,
     /// It refuses to write the objects whose names have this in them.
     pub refused: Mutex<Option<&'static str>>,
     /// How long each read takes.
@@ -57,6 +59,7 @@ impl Watched {
             inner,
             is_down,
             is_forgetful,
+            fails_syncs: false.into(),
             refused,
             read_ms,
             segment_reads,
@@ -101,8 +104,16 @@ impl Store for Watched {
         self.unless_down(if is_forgetful {
             ready(Ok(())).boxed()
         } else {
-            self.inner.put(name, bytes)
+            let sync = self.sync(name);
+            self.inner.put(name, bytes).and_then(|()| sync).boxed()
         })
+    }
+
+    fn sync(&self, name: &str) -> Reply<()> {
+        if self.fails_syncs.load(Relaxed) {
+            return ready(Err(StoreFailure::Failed("I/O error".into()))).boxed();
+        }
+        self.inner.sync(name)
     }
 
     fn delete(&self, name: &str) -> Reply<()> {

@@ -156,7 +156,8 @@ impl Storage {
         let saved = jumps::read(history.read_replaceable(JUMPS).await?);
         chain.jumps_mut().recall(network, me.shard, saved, rng);
         let jump_copies = JumpCopies::new(disk.clone(), archive.clone());
-        let shipper = Shipper::new(archive, aside.clone(), me.index, clock.elapsed());
+        let shipper =
+            Shipper::new(archive, history.clone(), aside.clone(), me.index, clock.elapsed());
         let storage = Self {
             identity,
             disk,

@@ -313,9 +313,12 @@ fn expand(bytes: Vec<u8>) -> Bytes {
 
 /// Durably creates the folder at an absolute path, and those above it.
 fn create_folder(path: &Path) -> io::Result<()> {
-    let Some(parent) = path.parent().filter(|_| !path.is_dir()) else { return Ok(()) };
-    create_folder(parent)?;
+    let Some(parent) = path.parent() else { return Ok(()) };
+    if !parent.is_dir() {
+        create_folder(parent)?;
+    }
     fs::create_dir_all(path)?;
+    // Even if it was there: whoever made it may have failed at this step, or been killed before it.
     File::open(parent)?.sync_all()
 }
 

@@ -10,6 +10,8 @@
 //! enough has been shipped since the last snapshot. Once it has read that snapshot back, it deletes
 //! all that is older than the one before. No date comes into that.
 //!
+//! No rebuild makes the history before a snapshot again, so that [goes first](History::upload_for_snapshot).
+//!
 //! A turn also adds one if the backup has a gap. Now and then a replica lists the store to find out,
 //! and then [reads what is listed](super::scrubbing). What is spoiled counts as a gap.
 //!
@@ -30,7 +32,7 @@ use futures::{
 };
 use rand::{CryptoRng, SeedableRng};
 use rand_chacha::ChaCha20Rng;
-use tallyport_archive::{Archive, Store, StoreFailure};
+use tallyport_archive::{Archive, Store, StoreFailure, history::History};
 use tallyport_protocol::{Certified, REPLICAS, decode, encode, encode_large, term};
 use tallyport_store::Log;
 
@@ -60,6 +62,7 @@ const MIN_SNAPSHOT_BYTES: u64 = 1 << 20;
 
 pub(crate) struct Shipper {
     archive: Archive,
+    history: History,
     aside: Aside,
     /// When the next turn is due, unless one is under way.
     due: Option<Duration>,
@@ -119,10 +122,11 @@ impl Step {
 type Work = BoxFuture<'static, Step>;
 
 impl Shipper {
-    pub fn new(archive: Archive, aside: Aside, index: u8, now: Duration) -> Self {
+    pub fn new(archive: Archive, history: History, aside: Aside, index: u8, now: Duration) -> Self {
         let due = now + ROUND * (u32::from(index) + 1) / REPLICAS as u32;
         Self {
             archive,
+            history,
             aside,
             due: Some(due),
             reached: 0,
@@ -211,7 +215,8 @@ impl Shipper {
                     };
                     let archive = self.archive.clone();
                     let turn = Turn::plan(archive, head, latest, naming, chain, log, &self.aside);
-                    let taking = turn.keep_amendments(rng).then(|()| turn.take());
+                    let history = self.history.clone();
+                    let taking = turn.keep_amendments(rng).then(|()| turn.take(history));
                     return Some(taking.unwrap_or_else(Step::Failed).boxed());
                 }
                 self.is_failing = false;
@@ -335,11 +340,11 @@ impl Turn {
         })
     }
 
-    async fn take(self) -> Result<Step, StoreFailure> {
+    async fn take(self, history: History) -> Result<Step, StoreFailure> {
         let (archive, last) = (&self.archive, self.latest.header.height);
         let shipped_bytes = self.ship_blocks().await?;
         let base = match (&self.snapshot, self.base, shipped_bytes) {
-            (Some(snapshot), ..) => match self.save(&snapshot.clone().await).await? {
+            (Some(snapshot), ..) => match self.save(&snapshot.clone().await, &history).await? {
                 Some(base) => base,
                 None => return Ok(Step::Overtaken),
             },
@@ -373,12 +378,18 @@ impl Turn {
         let (store, name) = (self.archive.store(), object.name(&self.archive));
         if !self.naming.is_repeat || store.get_range(&name, 0..1).await?.is_none() {
             object.put(&self.archive, bytes.clone()).await?;
+        } else {
+            store.sync(&name).await?;
         }
         Ok(Some(bytes.len() as u64))
     }
 
     /// Writes a snapshot beside any others of its block, and reads it back, unless it is [overtaken](Step::Overtaken).
-    async fn save(&self, snapshot: &Bytes) -> Result<Option<Base>, StoreFailure> {
+    async fn save(
+        &self,
+        snapshot: &Bytes,
+        history: &History,
+    ) -> Result<Option<Base>, StoreFailure> {
         let (archive, height) = (&self.archive, self.latest.header.height);
         let snapshot_bytes = snapshot.len() as u64;
         let base = |mark| Base { height, mark, snapshot_bytes, shipped_bytes: 0, shipments: 0 };
@@ -389,14 +400,22 @@ impl Turn {
             _ => None,
         });
         let others = Vec::from_iter(others);
+        let is_first = others.is_empty();
         let serial = others.last().map_or(0, |last| last.serial.saturating_add(1));
         let mut mark = self.mark(serial.max(self.naming.least_serial), snapshot);
         // An earlier turn's copy will do, or turns that fail later on would fill the store.
         let own = others.into_iter().rfind(|it| it.writer == mark.writer);
         match own.filter(|&own| Some(base(own).snapshot()) != self.naming.unsound) {
-            Some(own) if is_there(own).await? == Some(true) => mark = own,
+            Some(own) if is_there(own).await? == Some(true) => {
+                archive.store().sync(&base(own).snapshot().name(archive)).await?;
+                mark = own;
+            }
             _ => {
                 mark_format(archive, self.latest.header.format()).await?;
+                // Whoever wrote another of this block has seen to that, and a store that spoils writes would undo it.
+                if is_first {
+                    history.upload_for_snapshot().await;
+                }
                 base(mark).snapshot().put(archive, snapshot.clone()).await?;
                 let read_back = is_there(mark).await?;
                 if read_back.is_none() && has_later_snapshot(archive, base(mark)).await? {

@@ -3,10 +3,7 @@
 use std::{
     sync::atomic::{AtomicUsize, Ordering::Relaxed},
     thread,
-    time::Duration,
 };
-
-use tallyport_protocol::catalog::SEGMENT_AGE_MS;
 
 use super::{Load, Scratch, create, eventually, lose_every_disk, settle};
 
@@ -38,8 +35,6 @@ fn a_split_council_resumes_every_shard_and_the_healthy_one_loses_no_commit() {
             scratch.json(&format!("amend sign {file}.toml --key {key}"), 0);
         }
     }
-    // The runbook promises a lost shard's history only once it has been idle for so long that its last segment has ended.
-    thread::sleep(Duration::from_millis(SEGMENT_AGE_MS));
     settle(&folder);
     lose_every_disk(&scratch, &folder);
     for motion in ["halt 0", "give-up --without 0"] {
