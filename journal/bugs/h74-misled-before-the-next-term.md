@@ -22,5 +22,4 @@ The two sides look alike, so choosing one takes a new agreement among the next t
 
 **Test.** `replicas_that_are_misled_before_the_next_term_has_a_block_catch_up` is marked, and fails.
 
-**The way out.** `a_resume_ends_that_halt_and_loses_nothing_if_it_is_from_the_true_chains_stores` shows that a resume ends the halt. But both chains are of one term, so [L51's fix](l51-a-false-backup.md) does not help, and a rebuild takes the longer.
-`with_the_stores_of_the_misled_it_goes_on_from_their_longer_chain` shows a confirmed commit undone in that way, which is L56. Another shard that has taken something of the true chain makes `rebuild` refuse the false one, so only commits that left no such trace are at risk.
+**The way out.** `a_resume_ends_that_halt_and_loses_nothing_if_it_is_from_the_true_chains_stores` shows that a resume ends the halt. But both chains are of one term, so [L51's fix](l51-a-false-backup.md) does not help. A rebuild took the longer, and [now refuses](l56-a-rebuild-takes-the-longer-chain.md).

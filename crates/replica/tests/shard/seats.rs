@@ -787,11 +787,19 @@ async fn a_resume_ends_that_halt_and_loses_nothing_if_it_is_from_the_true_chains
 
 /// Both chains are of one term, so nothing tells a rebuild which is true.
 #[tokio::test(start_paused = true)]
-async fn with_the_stores_of_the_misled_it_goes_on_from_their_longer_chain() {
+async fn with_the_stores_of_the_misled_a_rebuild_finds_the_fork() {
     let mut it = Changing::with_learners(&[6]).await;
-    let (paid, theirs) = mislead_before_the_next_term(&mut it).await;
-    let ours = it.shard.store.clone();
-    assert_eq!(resume_from(&mut it, &[&theirs, &ours], &paid).await, BTreeSet::from([paid[0]]));
+    let (_, theirs) = mislead_before_the_next_term(&mut it).await;
+    let (ours, network) = (&it.shard.store, Arc::new(it.network.clone()));
+    let archive = |store| Archive::new(Arc::clone(store), network.clone(), SHARD);
+    let doubts = async |archives: &[Archive]| {
+        let findings = Findings::of(archives, &mut StdRng::seed_from_u64(0)).await.unwrap();
+        let fork = findings.lineage.fork(findings.rebuilt.as_ref().unwrap().ledger.header());
+        fork.is_some() || findings.unlinked(&network).is_some()
+    };
+    assert!(doubts(&[archive(&theirs), archive(ours)]).await);
+    assert!(doubts(&[archive(ours), archive(&theirs)]).await);
+    assert!(!doubts(&[archive(ours), archive(ours)]).await);
 }
 
 /// The fork may have been a true one, whose commits the replica has just given up.

@@ -2,6 +2,7 @@
 
 mod last_resort;
 mod reading;
+mod rivals;
 
 use std::{
     collections::BTreeSet,

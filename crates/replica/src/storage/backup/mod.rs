@@ -35,7 +35,8 @@ use tallyport_protocol::{Certificate, Certified, decode, format, wire::MAX_SNAPS
 
 pub use self::{
     installing::{Installer, Purpose},
-    rebuilding::{Backup, Findings, Rebuilt},
+    lineage::Lineage,
+    rebuilding::{Backup, Findings, Rebuilt, has_had_cooperatives},
 };
 pub(crate) use self::{
     looking::{Found, Look, Trace},

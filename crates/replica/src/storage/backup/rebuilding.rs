@@ -4,7 +4,8 @@
 //! its certified header and rolled forward as far as the log uploads go. The one that gets [furthest](Rank) is
 //! taken, and of those the oldest, since executing more blocks recovers more history.
 //!
-//! An added shard's genesis follows from its amendment, so a backup of that has an empty snapshot.
+//! An added shard's genesis follows from its amendment, so a backup of that has an empty snapshot. It stands in
+//! for the shard only until a cooperative has lived there, since its money would be lost without a trace.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -15,8 +16,10 @@ use rand::CryptoRng;
 use tallyport_archive::{Archive, StoreFailure};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    Certificate, Certified, Header, Jump, Jumps, Network, ShardId, catalog::Summary, decode,
-    decode_first, encode_large, format, term::Rank,
+    Certificate, Certified, CooperativeId, Header, Jump, Jumps, Network, ShardId,
+    catalog::Summary,
+    decode, decode_first, encode_large, format,
+    term::{self, Rank},
 };
 use tallyport_store::MAX_RECORD_BYTES;
 
@@ -63,10 +66,14 @@ pub struct Findings {
     pub latest: Option<Header>,
     /// The names of the objects that prove nothing.
     pub spoiled: Vec<String>,
+    /// Every block that they prove.
+    pub lineage: Lineage,
+    /// The latest block of each store, by its place among them.
+    tips: BTreeMap<usize, Header>,
 }
 
 impl Rebuilt {
-    /// The state of a shard that was added, before its first block.
+    /// The state of a shard that was added, before its first block, unless it has had a cooperative.
     pub fn of_added_shard(network: &Arc<Network>, shard: ShardId) -> Option<Self> {
         let ledger = added_genesis(network, shard)?;
         let begun = ledger.catalog().summaries().next_back()?.clone();
@@ -76,8 +83,14 @@ impl Rebuilt {
     }
 }
 
+/// Whether a shard may have any money or history to lose.
+pub fn has_had_cooperatives(network: &Network, shard: ShardId) -> bool {
+    let mut all = (0..network.manifest().cooperatives.len() as u32).map(CooperativeId);
+    all.any(|it| network.has_lived_on(shard, it))
+}
+
 fn added_genesis(network: &Arc<Network>, shard: ShardId) -> Option<Ledger> {
-    network.addition_of(shard)?;
+    network.addition_of(shard).filter(|_| !has_had_cooperatives(network, shard))?;
     Ledger::genesis(network.clone(), shard, None).ok()
 }
 
@@ -95,11 +108,11 @@ impl Findings {
             known.recall(archive.network(), archive.shard(), stored, rng);
             if let Some(bytes) = head {
                 let head = Head::load(&bytes, archive, rng).map(|head| head.latest.header);
-                findings.note(head, Object::Head.name(archive));
+                findings.note(place, head, Object::Head.name(archive));
             }
         }
         let (mut snapshots, mut log_uploads) = (BTreeMap::new(), BTreeMap::new());
-        let (mut lineage, name) = (Lineage::default(), |it: &Header| (Rank::of(it), it.digest()));
+        let name = |it: &Header| (Rank::of(it), it.digest());
         for (object, place) in objects {
             let archive = &archives[place];
             let (network, shard) = (archive.network(), archive.shard());
@@ -110,18 +123,21 @@ impl Findings {
                 let state = load_state(network, shard, &bytes, rng);
                 let header = state.map(|chain| chain.tip().clone());
                 snapshots.extend(header.as_ref().map(|header| (name(header), (bytes, archive))));
-                findings.note(header, object.name(archive));
+                findings.note(place, header, object.name(archive));
             } else {
                 let blocks = unpack(&bytes, network, shard, rng).unwrap_or_default();
                 let ends = blocks.first().zip(blocks.last());
                 let ends =
                     ends.map(|(first, last)| (first.0.header().height, name(last.0.header())));
-                blocks.iter().for_each(|it| lineage.add(it.0.header()));
+                blocks.iter().for_each(|it| findings.lineage.add(it.0.header()));
                 log_uploads.extend(ends.map(|ends| (ends, Vec::from(bytes))));
-                findings.note(blocks.last().map(|it| it.0.header().clone()), object.name(archive));
+                let last = blocks.last().map(|it| it.0.header().clone());
+                findings.note(place, last, object.name(archive));
             }
         }
-        if let Some(is_given_up) = findings.latest.as_ref().map(|it| lineage.given_up_by(it)) {
+        if let Some(is_given_up) =
+            findings.latest.as_ref().map(|it| findings.lineage.given_up_by(it))
+        {
             snapshots.retain(|&(rank, digest), _| !is_given_up(rank, digest));
             log_uploads.retain(|&(_, (rank, digest)), _| !is_given_up(rank, digest));
         }
@@ -148,6 +164,16 @@ impl Findings {
         Ok(findings)
     }
 
+    /// The latest block of a store that may be on another chain than the rebuilt state, though no block shows a fork.
+    /// That takes a term which has ended, since two liars and a retired key can prolong it.
+    pub fn unlinked(&self, network: &Network) -> Option<&Header> {
+        let tip = self.rebuilt.as_ref()?.ledger.header();
+        let (reached, is_over) = (Rank::of(tip), term::is_over(tip, network));
+        let is_behind = |it: &&Header| Rank::of(it).term == reached.term && it.height < tip.height;
+        let mut earlier = self.tips.values().filter(is_behind);
+        earlier.find(|it| is_over && !self.lineage.links(it, tip))
+    }
+
     /// The spoiled objects that may have been of a block after this one. A head names no block.
     pub fn spoiled_beyond(&self, height: u64) -> impl Iterator<Item = &String> {
         self.spoiled.iter().filter(move |name| {
@@ -156,9 +182,13 @@ impl Findings {
     }
 
     /// Notes the last block that an object proves, or that it proves none.
-    fn note(&mut self, proved: Option<Header>, name: String) {
-        self.spoiled.extend(proved.is_none().then_some(name));
-        self.latest = self.latest.take().into_iter().chain(proved).max_by_key(Rank::of);
+    fn note(&mut self, place: usize, proved: Option<Header>, name: String) {
+        let Some(proved) = proved else { return self.spoiled.push(name) };
+        self.lineage.add(&proved);
+        if self.tips.get(&place).is_none_or(|it| Rank::of(it) < Rank::of(&proved)) {
+            self.tips.insert(place, proved.clone());
+        }
+        self.latest = self.latest.take().into_iter().chain([proved]).max_by_key(Rank::of);
     }
 }
 
@@ -191,6 +221,17 @@ impl Backup {
             return added_genesis(network, self.shard);
         }
         Some(self.replay(network, rng, drop)?.ledger())
+    }
+
+    /// Adds its blocks to those that are known. It must have a [state](Self::state), which proves them.
+    pub fn add_to(&self, lineage: &mut Lineage) {
+        let base = decode_first::<Certified>(&mut &self.snapshot[..]);
+        base.iter().for_each(|it| lineage.add(&it.header));
+        for log_upload in &self.log_uploads {
+            for (mut record, _) in shipped(&mut &log_upload[..]).flatten() {
+                decode_first::<(u8, Header)>(&mut record).iter().for_each(|it| lineage.add(&it.1));
+            }
+        }
     }
 
     /// Whether it has nothing that a replica does not know without it.

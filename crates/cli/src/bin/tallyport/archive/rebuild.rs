@@ -11,6 +11,8 @@
 //! | Receipts | One that a later block certifies |
 //! | Every other shard | It took a batch or an acknowledgement from a later block |
 //!
+//! It also refuses if the stores, the replicas and the receipts show two chains, since it cannot tell which is the shard's own.
+//!
 //! A block that left none of these traces cannot be known of. The answer says so, and
 //! [`resume`](super::resume) makes each operator accept it.
 //!
@@ -30,8 +32,8 @@ use tallyport::durable;
 use tallyport_archive::{Archive, ArchiveError, StoreFailure, history::has_unended};
 use tallyport_client::PULSE_PATIENCE;
 use tallyport_ledger::Ledger;
-use tallyport_protocol::{CooperativeId, Header, Network, Receipt, ShardId, format, term::Rank};
-use tallyport_replica::backup::{Findings, Rebuilt};
+use tallyport_protocol::{Header, Network, Receipt, ShardId, format, term::Rank};
+use tallyport_replica::backup::{Findings, Rebuilt, has_had_cooperatives};
 
 use super::{
     date,
@@ -68,6 +70,9 @@ pub struct Args {
     session: session::Args,
 }
 
+/// The way on from two chains.
+const ONE_CHAIN: &str = "Find out from the cooperatives which chain they were paid on. Then stop the other's replicas, and leave out its stores and receipts.";
+
 struct Lost {
     rebuilt: Rebuilt,
     /// How many of its segments no store has, and the backup does not make again.
@@ -92,11 +97,11 @@ pub async fn run(args: Args) -> Result<Answer> {
         }
         vanished.retain(|it| absent.contains(it));
         // A shard that has had no cooperative has nothing to lose by a mistyped location.
-        let network = session.network();
-        let all = (0..network.manifest().cooperatives.len() as u32).map(CooperativeId);
-        absent.retain(|&shard| all.clone().any(|it| network.has_lived_on(shard, it)));
-        if let Some(location) = args.archive.get(place) {
-            check_location(location, &absent, &shards)?;
+        let mut inhabited = shards.clone();
+        inhabited.retain(|&it| has_had_cooperatives(session.network(), it));
+        absent.retain(|it| inhabited.contains(it));
+        if let Some(location) = args.archive.get(place).filter(|_| !absent.is_empty()) {
+            check_location(location, &absent, &inhabited)?;
         }
     }
     session.folder.save_amendments().unwrap_or_else(warn);
@@ -116,6 +121,12 @@ pub async fn run(args: Args) -> Result<Answer> {
         let archives = Vec::from_iter(stores.iter().map(archive));
         let mut findings = Findings::of(&archives, &mut rand::rng()).await?;
         findings.spoiled.iter().for_each(|name| warn(format!("{name} is spoiled")));
+        traces.extend(findings.unlinked(network).map(|Header { height, .. }| {
+            format!(
+                "One store of shard {shard} ends at block {height}, and nothing shows that the other stores continue it. \
+                 A retired key may have made either chain. {ONE_CHAIN}"
+            )
+        }));
         let genesis = || Rebuilt::of_added_shard(network.latest(), shard);
         let Some(rebuilt) = findings.rebuilt.take().or_else(genesis) else {
             return Ok(refusal(&[format!("No store has a sound snapshot of shard {shard}.")]));
@@ -125,10 +136,18 @@ pub async fn run(args: Args) -> Result<Answer> {
         let mut spoiled = Vec::from_iter(findings.spoiled_beyond(height).cloned());
         let proofs = receipts.iter().flat_map(|receipt| &receipt.proofs);
         let headers = proofs.map(|proof| &proof.finality.certified.header);
+        let headers = headers.filter(|it| it.shard == shard);
         let old =
             network.manifest().resumes.iter().filter(|it| it.shard == shard).map(|it| it.height);
         let resumed = network.resumes(shard).map(|(_, it)| it.height).chain(old).max();
         let (holders, learners) = witnesses::ask(network.latest(), &credentials, shard).await;
+        let tips = holders.tips.values().chain(learners.tips.values());
+        tips.chain(headers.clone()).for_each(|it| findings.lineage.add(it));
+        traces.extend(findings.lineage.fork(rebuilt.ledger.header()).map(|height| {
+            format!(
+                "Shard {shard} has forked: the stores, replicas and receipts have two final blocks {height}. {ONE_CHAIN}"
+            )
+        }));
         if let Some(later) = if_later(holders.shown.max(learners.shown)) {
             let trace = format!(
                 "Shard {shard} is rebuilt to block {height}, but a gateway or another witness has shown its replicas block {later}."
@@ -144,7 +163,7 @@ pub async fn run(args: Args) -> Result<Answer> {
             ("a segment", last_in_segments(&archives, &rebuilt.ledger, &mut spoiled).await?),
             ("a replica that still runs", holders.held),
             ("a learner", learners.held),
-            ("a receipt", headers.filter(|it| it.shard == shard).map(Rank::of).max()),
+            ("a receipt", headers.map(Rank::of).max()),
             ("an earlier resume", resumed.map(|height| Rank { height, ..reached })),
         ];
         traces.extend(undone(&rebuilt.ledger, network));
@@ -245,9 +264,7 @@ fn check_location(location: &str, absent: &[ShardId], lost: &[ShardId]) -> Resul
         absent != lost,
         "{lack}. Give the location that is in its operator's replica.toml, or leave it out if the store is lost"
     );
-    if !absent.is_empty() {
-        warn(lack);
-    }
+    warn(lack);
     Ok(())
 }
 

@@ -219,7 +219,15 @@ pub async fn run(Args { file, dir, accept_loss_after }: Args) -> Result<Answer> 
         old_keys.push(replica.key.public());
     }
     for (id, disk) in held.iter().zip(&disks) {
-        let findings = findings(disk.archive()).await?;
+        let mut findings = findings(disk.archive()).await?;
+        backup.add_to(&mut findings.lineage);
+        if let Some(fork) = findings.lineage.fork(ledger.header()) {
+            let why = format!(
+                "replica {id}'s archive and {name} have different blocks {fork}, so the shard has forked. \
+                 If the file's chain is the true one, move that archive away, and keep it"
+            );
+            return Ok(Answer::error(Verdict::Negative, why));
+        }
         let mut spoiled = Vec::from_iter(findings.spoiled_beyond(height).cloned());
         let in_segments =
             last_in_segments(slice::from_ref(disk.archive()), &ledger, &mut spoiled).await?;

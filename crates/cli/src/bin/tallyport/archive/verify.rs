@@ -101,7 +101,10 @@ impl Report {
         self.flaws.extend((self.flaw_count <= NAMED_FLAWS).then(|| flaw.to_string()));
     }
 
-    fn check_backup(&mut self, Findings { rebuilt, latest, spoiled }: &Findings) {
+    fn check_backup(&mut self, Findings { rebuilt, latest, spoiled, lineage, .. }: &Findings) {
+        if let Some(height) = latest.as_ref().and_then(|it| lineage.fork(it)) {
+            self.flaw(format!("the backup has two final blocks {height}"));
+        }
         spoiled.iter().for_each(|name| self.flaw(format!("{name} is spoiled")));
         self.backup_height = rebuilt.as_ref().map(|rebuilt| rebuilt.ledger.header().height);
         match latest.as_ref().map(|header| header.height) {

@@ -1,11 +1,14 @@
 //! The latest blocks that a shard's running replicas and learners know of.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use tallyport_client::{Credentials, PULSE_PATIENCE};
 use tallyport_net::{Event, Links, Peer, tcp};
 use tallyport_protocol::{
-    Certified, Contacts, Network, ShardId, encode,
+    Certified, Contacts, Header, Network, ReplicaId, ShardId, encode,
     term::Rank,
     wire::{ToClient, ToReplica},
 };
@@ -18,6 +21,8 @@ pub struct Known {
     pub held: Option<Rank>,
     /// The latest that one of them has been shown, as by a gateway, and lacks.
     pub shown: Option<Rank>,
+    /// Each one's latest, even if retired keys could have made it.
+    pub tips: BTreeMap<ReplicaId, Header>,
 }
 
 /// Asks the holders of the shard's seats, and their learners.
@@ -58,6 +63,10 @@ async fn ask_each(contacts: Contacts, credentials: &Credentials, shard: ShardId)
                 Event::Frame(Peer::Replica(from), frame) => match ToClient::from_frame(&frame) {
                     Ok(ToClient::Shown(header)) => known.shown = known.shown.max(proved(*header)),
                     Ok(ToClient::Status(_, status)) => {
+                        let tip = status.tip.as_ref().filter(|it| {
+                            it.verify_in_term(network, shard, &mut rand::rng()).is_ok()
+                        });
+                        known.tips.extend(tip.map(|it| (from, it.header.clone())));
                         known.held = known.held.max(status.tip.and_then(proved));
                         awaited.remove(&from);
                     }

@@ -1,0 +1,28 @@
+# L56. A rebuild took the longer of two chains in one term
+
+**Status.** Fixed, wherever anything that the rebuild can see shows the other chain.
+
+**Found by** a check of the fault model's limits, by a language model.
+
+**How it showed.** After [H74](h74-misled-before-the-next-term.md) a shard has two chains in one term. `archive rebuild` took the longer, which can be the false one, and the resume then undid a confirmed commit. The manual only advised leaving the misled replicas' stores out.
+
+**Cause.** The rebuild compared blocks by term and height, and never asked whether the earlier ones lead to the latest.
+
+**Fix.** The rebuild cannot choose rightly, for the reason that H74 gives: the same five keys can certify both chains, and either one's ending. So it refuses.
+
+- Every proved header goes into one [lineage](../../crates/replica/src/storage/backup/lineage.rs): those of all stores, of the running replicas and learners, and of the receipts. Two blocks at one height of the rebuilt term refuse the rebuild, whatever made the fork.
+- A false chain may have run for so long that its store has no block at the true chain's heights. So if the rebuilt term has ended, each store's last block must be shown to lead to the rebuilt one.
+- `archive resume` holds the file against the operator's own store, which whoever rebuilt may never have seen. `archive verify` calls a store with both chains flawed.
+
+| Option | Against |
+|---|---|
+| Take the chain that most stores have | Two liars and two misled replicas have four of the seven |
+| Take the chain that has executed the change of seat | The false chain can execute it too |
+| Always demand that every store links to the rebuilt block | A store that has long been down would refuse every ordinary rebuild. Within a running term, a fork takes three faulty seats |
+
+**Cost.** A rebuild keeps 16 more bytes for each shipped block. After a fork, operators must stop the other chain's replicas and set its stores aside. No flag does that for them.
+
+**What is left.** A rebuild that is given only the false chain's stores, reaches no replica of the true one and has none of its receipts, sees one chain. It is then a backup that lacks commits, which the runbook's step 4 asks the cooperatives about.
+
+**Tests.** `a_longer_chain_is_not_taken_while_a_store_shows_another` failed without the fix. `with_the_stores_of_the_misled_a_rebuild_finds_the_fork` makes the fork with replicas, and replaces a test that asserted the loss.
+No test has running replicas or receipts as the only sign of a fork.
