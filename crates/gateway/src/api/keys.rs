@@ -126,14 +126,18 @@ async fn find_undated(gateway: &Gateway, key: UndatedKey, deadline: Deadline) ->
         return Err(Kind::NotFound.because(detail).knowing_since(known_since_ms));
     };
     // The record proves that its holder exists, so no failure here is a 404.
-    let holder = match dispatcher.find(record.holder, deadline, None).await {
-        Ok(Some(holder)) if !matches!(holder.stage, Stage::TooLate) => holder,
+    let request = match dispatcher.find(record.holder, deadline, None).await {
+        Ok(Some(holder)) if !matches!(holder.stage, Stage::TooLate) => shown(gateway, &holder),
+        // A record outlives its holder in a successor network, and beyond the retention.
+        Err(Refusal::Client(tallyport_client::Error::Unknown { key, too_old: true })) => {
+            Request::forgotten(dispatcher.network(), key)
+        }
         Ok(_) | Err(Refusal::NeverDecided(_)) => {
             return Err(Kind::Unavailable.because("the attempt that holds the key was not found"));
         }
         Err(refusal) => return Err(refusal.into()),
     };
-    let mut request = shown(gateway, &holder).of_key(&key, Some(record.kept_until_ms));
+    let mut request = request.of_key(&key, Some(record.kept_until_ms));
     request.known_since_ms = Some(known_since_ms);
     Ok(request)
 }

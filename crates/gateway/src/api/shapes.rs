@@ -291,6 +291,19 @@ impl Request {
         }
     }
 
+    /// A transfer of which only the id is left.
+    pub fn forgotten(network: &Network, key: tallyport_protocol::RequestKey) -> Self {
+        let request = tallyport_client::IdempotencyKey::from(key.id)
+            .request(key.submitter, Action::Transfer(Default::default()));
+        let record = Record {
+            key: key.id.into(),
+            request,
+            consents: Default::default(),
+            stage: Stage::Forgotten,
+        };
+        Self { debits: None, credits: None, reference: None, ..Self::new(network, &record) }
+    }
+
     /// Where it can be looked up.
     pub fn location(&self) -> String {
         let kind = if self.change.is_some() { "account-changes" } else { "transfers" };

@@ -1,0 +1,33 @@
+"""A search for a key that a successor network has inherited."""
+
+from pathlib import Path
+
+import httpx
+import pytest
+from harness import PATIENCE_S, Dev
+from iso_calls import one_shard, preload_faketime
+from test_iso20022_successor import EXPORT, successor
+from test_undated_successor import post
+
+
+def test_an_inherited_key_is_found_with_an_unknown_outcome(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    # A successor opens a minute after the last id, so the first network runs an hour ago.
+    preload_faketime(monkeypatch)
+    monkeypatch.setenv("FAKETIME", "-1h")
+    with Dev(tmp_path, f"--gateways 1 {one_shard(3)}") as old:
+        assert post(old, "CBS-1", 5).status_code == 200
+        old.run(EXPORT)
+    monkeypatch.setenv("FAKETIME", "+0h")
+    with successor(old, "") as new:
+        answer = httpx.get(
+            f"{new.gateway_file(1, 'url')}/v1/transfers?key=CBS-1&wait=60",
+            headers={"Authorization": f"Bearer {new.gateway_file(1, 'spend.token')}"},
+            timeout=PATIENCE_S,
+        )
+    assert answer.status_code == 200, answer.text
+    found = answer.json()
+    assert (found["status"], found["idempotency_key"]) == ("unknown", "CBS-1")
+    assert "network_opened_ms" in found
+    assert not found.keys() & {"id", "debits", "credits"}
