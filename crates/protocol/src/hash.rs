@@ -73,6 +73,20 @@ impl FromStr for Digest {
 #[derive(Clone, Copy)]
 pub struct Domain([u8; 32]);
 
+/// The hash of a text, as far as that has come.
+pub(crate) struct TextHash(blake3::Hasher);
+
+impl TextHash {
+    pub fn add(&mut self, piece: &str) {
+        self.0.update(piece.as_bytes());
+    }
+
+    pub fn finish(mut self) -> Digest {
+        let padding = self.0.count().next_multiple_of(BLOCK_LEN as u64) - self.0.count();
+        Digest(self.0.update(&[0; BLOCK_LEN][..padding as usize]).finalize().into())
+    }
+}
+
 impl Domain {
     /// Names a kind of value, in at most 32 bytes.
     pub const fn new(name: &str) -> Self {
@@ -117,6 +131,13 @@ impl Domain {
         }
         append_padded(&(), &mut buffer);
         Digest(hasher.update(&buffer).finalize().into())
+    }
+
+    /// Begins the [hash](Self::hash) of a text of so many bytes, which is never in memory whole.
+    pub(crate) fn begin_text(&self, bytes: usize) -> TextHash {
+        let mut hasher = blake3::Hasher::new_keyed(&self.0);
+        hasher.update(&(bytes as u32).to_le_bytes());
+        TextHash(hasher)
     }
 
     /// The [hash](Self::hash) of each value.

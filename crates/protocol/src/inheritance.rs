@@ -14,7 +14,12 @@
 //!
 //! Each table's line is followed by those of its records. Each pair of caps is two amounts, with 2^53 - 1 for none. The digest is that of all the lines before it.
 
-use std::{collections::BTreeMap, fmt::Write};
+use std::{
+    collections::BTreeMap,
+    fmt::Write,
+    io::{self, BufRead, Cursor, Seek, SeekFrom},
+    mem,
+};
 
 use serde::{
     Deserialize,
@@ -27,6 +32,8 @@ use crate::{
 };
 
 const INHERITANCE: Domain = Domain::new("tallyport inheritance");
+
+const FIRST_LINE: &str = "tallyport once-keys 3\n";
 
 /// Every cooperative's tables, as of a network's closing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -56,6 +63,9 @@ pub enum InheritanceError {
     /// A later release wrote it.
     #[error(transparent)]
     Later(#[from] format::LaterFormat),
+    /// The file failed.
+    #[error(transparent)]
+    Unread(#[from] io::Error),
     /// It is not what an export wrote.
     #[error("these once-keys are cut short or changed, or are no export's")]
     Damaged,
@@ -67,38 +77,67 @@ impl Inheritance {
 
     /// The file.
     pub fn to_text(&self) -> String {
-        let lines = self.lines();
-        let digest = INHERITANCE.hash(&lines);
-        lines + &format!("end {digest}\n")
+        let mut text = String::new();
+        self.each_line(|line| text += line);
+        text + &format!("end {}\n", self.digest())
     }
 
     /// What a manifest's digest covers.
     pub fn digest(&self) -> Digest {
-        INHERITANCE.hash(&self.lines())
+        let mut bytes = 0;
+        self.each_line(|line| bytes += line.len());
+        let mut hash = INHERITANCE.begin_text(bytes);
+        self.each_line(|line| hash.add(line));
+        hash.finish()
     }
 
     /// Reads a file, whatever its line ends have become.
     pub fn from_text(text: &str) -> Result<Self, InheritanceError> {
-        format::check_first_line("once-keys", text.as_bytes())?;
-        Self::parse(text).ok_or(InheritanceError::Damaged)
+        Ok(Self::read(Cursor::new(text), |_| true)?.0)
     }
 
-    fn lines(&self) -> String {
+    /// Reads the rest of a file, and returns its digest too. Only the tables of the cooperatives that it `keeps` are ever in memory.
+    pub(crate) fn read(
+        mut file: impl BufRead + Seek,
+        keeps: impl Fn(CooperativeId) -> bool,
+    ) -> Result<(Self, Digest), InheritanceError> {
+        let mut first = Vec::new();
+        file.read_until(b'\n', &mut first)?;
+        format::check_first_line("once-keys", &first)?;
+        // The hash begins with the length.
+        let (start, mut bytes) = (file.stream_position()?, FIRST_LINE.len());
+        read_lines(&mut file, |line| {
+            bytes += line.len();
+            Some(())
+        })?;
+        file.seek(SeekFrom::Start(start))?;
+        let (mut parser, mut hash) = (Parser::default(), INHERITANCE.begin_text(bytes));
+        hash.add(FIRST_LINE);
+        let stated = read_lines(&mut file, |line| {
+            hash.add(line);
+            parser.take(line.trim_end(), &keeps)
+        })?;
+        parser.end_table();
+        (stated == hash.finish()).then_some((parser.all, stated)).ok_or(InheritanceError::Damaged)
+    }
+
+    /// Gives every line but the last, each with its end.
+    fn each_line(&self, mut take: impl FnMut(&str)) {
         let Self { closed_ms, since_ms, tables, positions } = self;
-        let mut text = format!("{}3\nclosed {closed_ms} since {since_ms}\n", Self::MARK);
+        take(FIRST_LINE);
+        take(&format!("closed {closed_ms} since {since_ms}\n"));
         for (cooperative, it) in positions {
             let NetPosition { paid, settled, settlements, last_settlement, cap_orders, .. } = it;
-            _ = write!(
-                text,
+            let mut text = format!(
                 "position {cooperative} {paid} {settled} {settlements} {last_settlement} {cap_orders}"
             );
             for cap in it.caps.iter().chain(&it.agents_caps) {
                 _ = write!(text, " {}", cap.unwrap_or(Cap::NONE).0);
             }
-            text.push('\n');
+            take(&(text + "\n"));
         }
         for ((cooperative, table), InheritedTable { floor_ms, records }) in tables {
-            _ = writeln!(text, "table {cooperative} {table} {floor_ms}");
+            take(&format!("table {cooperative} {table} {floor_ms}\n"));
             for (&OnceKey { name, line }, record) in records {
                 let OnceRecord { holder, state, tag, until_ms, kept_until_ms, steady_until_ms } =
                     record;
@@ -108,58 +147,86 @@ impl Inheritance {
                     OnceState::Alias => "alias",
                     OnceState::Aborted(reason) => &reason.to_string(),
                 };
-                _ = writeln!(
-                    text,
-                    "{name} {line} {holder} {state} {tag} {until_ms} {kept_until_ms} {steady_until_ms}"
-                );
+                take(&format!(
+                    "{name} {line} {holder} {state} {tag} {until_ms} {kept_until_ms} {steady_until_ms}\n"
+                ));
             }
         }
-        text
+    }
+}
+
+/// Gives every line before the last, each with the end that an export writes. Returns the digest that the last states.
+fn read_lines(
+    file: &mut impl BufRead,
+    mut take: impl FnMut(&str) -> Option<()>,
+) -> Result<Digest, InheritanceError> {
+    let (mut bytes, mut stated) = (Vec::new(), None);
+    while file.read_until(b'\n', &mut bytes)? > 0 {
+        bytes.pop_if(|it| *it == b'\n');
+        bytes.pop_if(|it| *it == b'\r');
+        bytes.push(b'\n');
+        let taken = str::from_utf8(&bytes).ok().and_then(|line| match line.strip_prefix("end ") {
+            _ if line == "\n" => Some(()),
+            _ if stated.is_some() => None,
+            Some(digest) => digest.trim_end().parse().ok().map(|it| stated = Some(it)),
+            None => take(line),
+        });
+        taken.ok_or(InheritanceError::Damaged)?;
+        bytes.clear();
+    }
+    stated.ok_or(InheritanceError::Damaged)
+}
+
+#[derive(Default)]
+struct Parser {
+    all: Inheritance,
+    /// The table whose records are coming, and its floor, if it is kept.
+    table: Option<((CooperativeId, OnceTable), u64)>,
+    /// A tree that is made of them at once takes half the memory of one that grows.
+    records: Vec<(OnceKey, OnceRecord)>,
+}
+
+impl Parser {
+    fn take(&mut self, line: &str, keeps: impl Fn(CooperativeId) -> bool) -> Option<()> {
+        match Vec::from_iter(line.split(' '))[..] {
+            ["closed", closed_ms, "since", since_ms] => {
+                (self.all.closed_ms, self.all.since_ms) = (date(closed_ms)?, date(since_ms)?);
+            }
+            ["position", cooperative, ref figures @ ..] => {
+                let cooperative = CooperativeId(cooperative.parse().ok()?);
+                self.all.positions.insert(cooperative, position(figures)?);
+            }
+            ["table", cooperative, table, floor_ms] => {
+                self.end_table();
+                let whose = (CooperativeId(cooperative.parse().ok()?), named(table)?);
+                self.table = keeps(whose.0).then_some((whose, date(floor_ms)?));
+            }
+            [_, _, _, _, _, _, _, _] if self.table.is_none() => {}
+            [name, line, holder, state, tag, until_ms, kept_until_ms, steady_until_ms] => {
+                let name = OnceName(hex::decode(name).ok()?.try_into().ok()?);
+                let record = OnceRecord {
+                    holder: holder.parse().ok()?,
+                    state: match state {
+                        "committed" => OnceState::Committed,
+                        "alias" => OnceState::Alias,
+                        reason => OnceState::Aborted(named(reason)?),
+                    },
+                    tag: tag.parse().ok()?,
+                    until_ms: date(until_ms)?,
+                    kept_until_ms: date(kept_until_ms)?,
+                    steady_until_ms: date(steady_until_ms)?,
+                };
+                self.records.push((name.line(line.parse().ok()?), record));
+            }
+            _ => return None,
+        }
+        Some(())
     }
 
-    fn parse(text: &str) -> Option<Self> {
-        let (mut all, mut current) = (Self::default(), None);
-        let mut lines = text.lines().skip(1).filter(|it| !it.is_empty());
-        loop {
-            match Vec::from_iter(lines.next()?.split(' '))[..] {
-                ["closed", closed_ms, "since", since_ms] => {
-                    (all.closed_ms, all.since_ms) = (date(closed_ms)?, date(since_ms)?);
-                }
-                ["position", cooperative, ref figures @ ..] => {
-                    all.positions
-                        .insert(CooperativeId(cooperative.parse().ok()?), position(figures)?);
-                }
-                ["table", cooperative, table, floor_ms] => {
-                    let whose = (CooperativeId(cooperative.parse().ok()?), named(table)?);
-                    all.tables.entry(*current.insert(whose)).or_default().floor_ms =
-                        date(floor_ms)?;
-                }
-                [name, line, holder, state, tag, until_ms, kept_until_ms, steady_until_ms] => {
-                    let name = OnceName(hex::decode(name).ok()?.try_into().ok()?);
-                    let record = OnceRecord {
-                        holder: holder.parse().ok()?,
-                        state: match state {
-                            "committed" => OnceState::Committed,
-                            "alias" => OnceState::Alias,
-                            reason => OnceState::Aborted(named(reason)?),
-                        },
-                        tag: tag.parse().ok()?,
-                        until_ms: date(until_ms)?,
-                        kept_until_ms: date(kept_until_ms)?,
-                        steady_until_ms: date(steady_until_ms)?,
-                    };
-                    all.tables
-                        .get_mut(&current?)?
-                        .records
-                        .insert(name.line(line.parse().ok()?), record);
-                }
-                ["end", digest] => {
-                    let is_whole =
-                        lines.next().is_none() && digest.parse().ok() == Some(all.digest());
-                    return is_whole.then_some(all);
-                }
-                _ => return None,
-            }
+    fn end_table(&mut self) {
+        if let Some((whose, floor_ms)) = self.table.take() {
+            let records = BTreeMap::from_iter(mem::take(&mut self.records));
+            self.all.tables.insert(whose, InheritedTable { floor_ms, records });
         }
     }
 }

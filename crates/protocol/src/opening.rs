@@ -1,6 +1,9 @@
 //! The accounts that exist at genesis, and with them all the money there will ever be.
 
-use std::fmt::Write;
+use std::{
+    fmt::Write,
+    io::{self, BufRead, Seek},
+};
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use serde::{Deserialize, Serialize};
@@ -78,6 +81,9 @@ pub enum OpeningError {
     /// The once-keys that follow the balances cannot be read.
     #[error(transparent)]
     Keys(#[from] InheritanceError),
+    /// The file failed.
+    #[error(transparent)]
+    Unread(#[from] io::Error),
 }
 
 /// Imported opening balances, sorted by account.
@@ -87,6 +93,8 @@ pub struct OpeningBalances {
     total: Amount,
     /// The once-keys of the network that closed with them.
     pub inheritance: Option<Inheritance>,
+    /// The digest of all the once-keys, if only some have been kept.
+    whole_digest: Option<Digest>,
 }
 
 impl OpeningBalances {
@@ -119,6 +127,25 @@ impl OpeningBalances {
         Ok(Self { inheritance, ..Self::new(balances)? })
     }
 
+    /// The same for one shard's genesis. It has the once-keys only of the cooperatives that it `keeps`, and is not to be written again.
+    pub fn read(
+        mut file: impl BufRead + Seek,
+        keeps: impl Fn(CooperativeId) -> bool,
+    ) -> Result<Self, OpeningError> {
+        let (mut text, mut start, mut keys) = (Vec::new(), 0, None);
+        while keys.is_none() && file.read_until(b'\n', &mut text)? > 0 {
+            if text[start..].starts_with(Inheritance::MARK.as_bytes()) {
+                file.seek_relative(start as i64 - text.len() as i64)?;
+                text.truncate(start);
+                keys = Some(Inheritance::read(&mut file, &keeps)?);
+            }
+            start = text.len();
+        }
+        let balances = Self::from_csv(&text)?;
+        let Some((kept, digest)) = keys else { return Ok(balances) };
+        Ok(Self { inheritance: Some(kept), whole_digest: Some(digest), ..balances })
+    }
+
     /// The file for a network's folder.
     pub fn to_csv(&self) -> Vec<u8> {
         let mut text = "account,balance\n".to_owned();
@@ -139,7 +166,12 @@ impl OpeningBalances {
             return Err(OpeningError::Repeated(pair[0].0));
         }
         let total = balances.iter().try_fold(Amount::ZERO, |sum, line| sum.checked_add(line.1));
-        Ok(Self { balances, total: total.ok_or(OpeningError::Overflow)?, inheritance: None })
+        Ok(Self {
+            balances,
+            total: total.ok_or(OpeningError::Overflow)?,
+            inheritance: None,
+            whole_digest: None,
+        })
     }
 
     /// Every account and its balance.
@@ -161,7 +193,7 @@ impl OpeningBalances {
         let Some(keys) = &self.inheritance else {
             return Opening::Imported { digest, total: self.total };
         };
-        let digest = BALANCES.hash(&(digest, keys.digest()));
+        let digest = BALANCES.hash(&(digest, self.whole_digest.unwrap_or_else(|| keys.digest())));
         Opening::Inherited { digest, total: self.total, keys_since_ms: keys.since_ms }
     }
 }

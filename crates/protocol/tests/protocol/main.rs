@@ -4,6 +4,7 @@
 mod cover;
 mod encoding;
 mod hash;
+mod inheritance;
 mod keys;
 mod leaders;
 mod manifest;

@@ -161,13 +161,19 @@ impl Folder {
                     "this is not the key of any replica in the manifest, nor of a learner",
                 )
             })?;
-        let parse_opening = |text: &str| OpeningBalances::from_csv(text.as_bytes());
         let opening = match network.genesis().opening {
             _ if network.addition_of(id.shard).is_some() => None,
             Opening::Imported { .. } | Opening::Inherited { .. } => {
                 let file = path.join(settings.opening);
                 fs::File::open(&file).map_err(|problem| bad_file(&file, problem))?;
-                Some(Arc::new(move || load(&file, parse_opening)) as OpeningFile)
+                let founders = network.at_genesis().residents(id.shard).to_vec();
+                let read = move || {
+                    let opened = fs::File::open(&file).map_err(|it| bad_file(&file, it))?;
+                    let is_own = |it| founders.contains(&it);
+                    OpeningBalances::read(std::io::BufReader::new(opened), is_own)
+                        .map_err(|it| bad_file(&file, it))
+                };
+                Some(Arc::new(read) as OpeningFile)
             }
             Opening::Generated { .. } => None,
         };
