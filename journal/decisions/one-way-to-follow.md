@@ -5,7 +5,7 @@
 **Decision.** [`folder/news.rs`](../../crates/cli/src/folder/news.rs) is the only place where a command, a supervisor or a starting replica asks for amendments. It needs no key.
 Whoever would refuse a key, a cooperative or an address by the manifest asks first, and then judges again.
 
-**Status.** In force.
+**Status.** In force, but [every command now asks first](following-before-acting.md).
 
 ## The problem
 

@@ -16,9 +16,14 @@ impl Client {
         self.start(|core, _| core.tell_shard(shard, &ToReplica::Step(step.clone().into())));
     }
 
-    /// Has whoever follows its network [ask](tallyport_protocol::LiveNetwork::dispute) what it has missed.
-    pub fn doubt_network(&self) {
-        self.network.dispute();
+    /// How often a replica has hung up on its keys. One of them may have been replaced, which no link can tell it then.
+    pub fn refusals(&self) -> u64 {
+        self.pass.as_ref().map_or(0, |it| it.refusals())
+    }
+
+    /// The keys that it has, even those that have been replaced.
+    pub fn credentials(&self) -> Credentials {
+        Credentials::clone(&self.secrets.read().expect("no holder panics"))
     }
 
     /// Whom it acts for.

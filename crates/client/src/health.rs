@@ -1,7 +1,7 @@
 //! How a network is doing, from asking every replica.
 //!
 //! Heights are certified, and equivocations and forks proved. Whether a replica votes, and what its clock
-//! shows, are its own word, which is good enough to wait for or to show. None of it says whether a
+//! shows, are its own word, which counts only if it keeps up with the others and knows the format in force. None of it says whether a
 //! shard decides: only its [pulse](Client::pulse) does.
 
 use std::{collections::BTreeMap, pin::pin, time::Duration};
@@ -11,7 +11,7 @@ use futures::{
     future::{Either, join_all, ready, select},
     stream::FuturesUnordered,
 };
-use tallyport_net::tcp::ask_for_news;
+use tallyport_net::tcp::Inquiry;
 use tallyport_protocol::{
     Equivocation, FAULTS, Fork, Network, QUORUM, ReplicaId, ShardId, wire::Status,
 };
@@ -31,7 +31,7 @@ impl Client {
         let ask = |shard: ShardId| async move {
             let mut answers = FuturesUnordered::new();
             for id in shard.replicas() {
-                answers.extend(network.replica(id).map(|it| ask_for_news(network, it)));
+                answers.extend(network.replica(id).map(|it| Inquiry::open(network, it)));
             }
             answers.filter_map(|it| ready(it.ok())).take(QUORUM).count().await == QUORUM
                 && survey_shard(self, shard).await.statuses().next().is_none()
@@ -53,6 +53,8 @@ pub struct ShardHealth {
     pub replicas: Vec<(ReplicaId, Option<Status>)>,
     /// How far the clock of each that answered is ahead of this machine's, at least.
     pub clocks_ahead_ms: BTreeMap<ReplicaId, i64>,
+    /// The format in force.
+    format: u32,
 }
 
 impl ShardHealth {
@@ -61,9 +63,18 @@ impl ShardHealth {
         self.statuses().filter_map(|status| Some(status.tip.as_ref()?.header.height)).max()
     }
 
-    /// How many take part in consensus.
+    /// Whether the replica with this status takes part in consensus: it says so, it can, and it keeps up.
+    pub fn votes(&self, status: &Status) -> bool {
+        let own = status.tip.as_ref().map_or(0, |it| it.header.height);
+        let mut tips = self.statuses().filter_map(|it| Some(&it.tip.as_ref()?.header));
+        status.voting
+            && u32::from(status.program.formats.newest) >= self.format
+            && tips.all(|tip| tip.keeps_up(tip.height.saturating_sub(own)))
+    }
+
+    /// How many do.
     pub fn voting(&self) -> usize {
-        self.statuses().filter(|status| status.voting).count()
+        self.statuses().filter(|status| self.votes(status)).count()
     }
 
     /// Whether its blocks may all be empty for want of room for history, so that its pulse proves nothing.
@@ -78,7 +89,7 @@ impl ShardHealth {
     }
 
     fn with_room(&self) -> usize {
-        self.statuses().filter(|it| it.voting && it.has_room()).count()
+        self.statuses().filter(|it| self.votes(it) && it.has_room()).count()
     }
 
     /// One proof against each replica that any of them has caught.
@@ -124,5 +135,6 @@ pub async fn survey_shard(client: &Client, shard: ShardId) -> ShardHealth {
     };
     let (replicas, clocks): (_, Vec<_>) =
         join_all(shard.replicas().map(ask)).await.into_iter().unzip();
-    ShardHealth { shard, replicas, clocks_ahead_ms: clocks.into_iter().flatten().collect() }
+    let clocks_ahead_ms = clocks.into_iter().flatten().collect();
+    ShardHealth { shard, replicas, clocks_ahead_ms, format: client.network().format() }
 }

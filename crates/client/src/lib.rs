@@ -74,6 +74,7 @@ mod patience;
 pub mod payrolls;
 mod pulse;
 mod ration;
+pub mod reasons;
 mod reservations;
 mod resumes;
 mod scout;

@@ -29,7 +29,8 @@ export async function call(path, body, timeoutMs = TIMEOUT_MS) {
   if (network && path !== "network") headers["Tallyport-Network"] = network;
   const request = body ? { method: "POST", body: JSON.stringify(body) } : {};
   const signal = AbortSignal.timeout(timeoutMs);
-  const response = await fetch(`api/${path}`, { ...request, headers, signal }).catch(() => {
+  // Otherwise Chromium holds a GET back until an equal one has ended.
+  const response = await fetch(`api/${path}`, { ...request, headers, signal, cache: "no-store" }).catch(() => {
     throw new Error("the console does not answer");
   });
   if (response.status === 204) return null;

@@ -51,5 +51,6 @@ export function drawAudit({ checking, latest, obstacle }, { shards, time_ms }) {
 function findings({ violation, total, accounts, held, in_flight }) {
   if (violation) return html("span.bad", violation);
   const parts = `${money(held)} held, ${money(in_flight)} in flight between shards`;
-  return `All ${money(total)} is there, in ${count(accounts, "account")}: ${parts}.`;
+  const note = in_flight.startsWith("-") ? " That is negative because a payee's shard was read later than the payer's." : "";
+  return `All ${money(total)} is there, in ${count(accounts, "account")}: ${parts}.${note}`;
 }

@@ -236,7 +236,8 @@ function pointAt({ submitter, id }) {
 
 /** A name, COOP.ID, says itself whose transfer it is. A key may have points too. */
 function followNamed(text, cooperative = "") {
-  const [, submitter = cooperative.trim(), id] = text.trim().match(/^(?:(\d+)\s*\.\s*)?(.*)$/);
+  const form = cooperative.trim() ? /^(\d+)\s*\.\s*([0-9a-f]{8}-[0-9a-f-]{27})$/i : /^(\d+)\s*\.\s*(.*)$/;
+  const [, submitter = cooperative.trim(), id = text.trim()] = text.trim().match(form) ?? [];
   if (submitter && id) followAnother({ submitter, id });
   else fill(byId("path"), trouble("give a cooperative and an id or a key, or a name of the form COOP.ID"));
 }
@@ -252,7 +253,7 @@ async function follow(transfer) {
   fill(byId("path"), shown);
   // A later question, or an edit, removes what is shown.
   for (let pauseMs = WATCH_MS; shown.isConnected; ) {
-    const { drawn, isFinal, isQuiet } = await readPath(transfer);
+    const { drawn, isFinal, isQuiet } = await readPath(transfer, shown);
     const asked = html("p.note", { "aria-live": "off" }, `That was at ${new Date().toLocaleTimeString("en-GB")}. This page will ask again.`);
     redraw(shown, drawn, !isFinal && asked);
     if (isFinal) return;
@@ -263,10 +264,11 @@ async function follow(transfer) {
 }
 
 /** What to show of a transfer, whether that `isFinal`, and else whether it `isQuiet`: it may stay so for long. */
-async function readPath(transfer) {
+async function readPath(transfer, shown) {
   const { submitter, id } = transfer;
   const settleAs = (verdict) => {
-    if (!unsettled.has(transfer)) return;
+    // Its notice goes only if something else shows the outcome.
+    if (!shown.isConnected || !unsettled.has(transfer)) return;
     settle(transfer, verdict);
     drawUnsettled();
     if (byId("balance").hasChildNodes()) readBalance();

@@ -39,7 +39,7 @@ export function outcome({ outcome, state, reason, account, explanation, reservat
   if (outcome === "unpaid") return html("b.warn", UNPAID[state]);
   if (outcome === "never_decided") return html("b.bad", "Too late: it never applied, and never will");
   if (outcome === "void") return html("b.warn", `Void: it moved nothing, but the payment may have been made. ${explanation}`);
-  return html("b.bad", `Aborted: ${reason.replaceAll("_", " ")}`, account && ` (${account})`);
+  return [html("b.bad", `Aborted: ${reason.replaceAll("_", " ")}`, account && ` (${account})`), ` · ${explanation.replace(/\.$/, "")}`];
 }
 
 /** Whether what was found can still change. */

@@ -100,10 +100,7 @@ impl Auditor {
                 in_flight: exponent.show(totals.in_flight),
             }),
             Ok(Err(found)) => Ok(Details::Violation { violation: found.to_string() }),
-            Err(obstacle) => {
-                self.client.doubt_network();
-                Err(obstacle.to_string())
-            }
+            Err(obstacle) => Err(obstacle.to_string()),
         };
         let finding = details.map(|details| {
             let balanced = matches!(details, Details::Sums { .. });

@@ -97,7 +97,9 @@ pub async fn send(
     check_network(&console, Some(signed.network))?;
     let signed: SignedRequest = decode(&signed.request).map_err(Refusal::bad_input)?;
     match console.client.submit(signed.clone()).await {
-        Ok(decided) => Ok(Json(Verdict::new(decided.outcome(), &signed.request))),
+        Ok(decided) => {
+            Ok(Json(Verdict::new(console.client.network(), decided.outcome(), &signed.request)))
+        }
         Err(Error::NeverDecided(_)) => Ok(Json(Verdict::NeverDecided)),
         // An earlier console may have sent what this one refuses.
         Err(Error::Unknown { .. } | Error::Refused) => Ok(Json(Verdict::Unknown)),

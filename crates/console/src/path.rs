@@ -12,7 +12,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use futures::future::join_all;
 use serde::Serialize;
-use tallyport_client::{Client, Decided, Error, UndatedKey};
+use tallyport_client::{Client, Decided, Error, UndatedKey, reasons::explain};
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Block, CooperativeId, Decision, Digest, Exponent, Header,
     Leg, Message, Network, Outcome, Purpose, Reason, Receipt, Refusal, Request, RequestId,
@@ -49,6 +49,7 @@ pub enum Verdict {
     Aborted {
         reason: Reason,
         account: Option<AccountId>,
+        explanation: String,
     },
     /// It did not get its once-key, or has not spent it, so another request may have made the payment.
     Void {
@@ -147,7 +148,7 @@ pub async fn trace(client: &Client, found: Decided) -> Result<Path, Error> {
     let mut steps = Vec::from_iter(walks.into_iter().flat_map(|walk| walk.steps.into_values()));
     steps.sort_by_key(|step| step.time_ms);
     let receipt = found.receipt();
-    let verdict = Verdict::new(found.decision().outcome, &receipt.request);
+    let verdict = Verdict::new(client.network(), found.decision().outcome, &receipt.request);
     let body = Body::new(&receipt, network.exponent());
     let RequestKey { submitter, id } = key;
     Ok(Path { verdict, submitter, id, home, made_ms: id.time_ms(), body, steps, is_whole })
@@ -323,7 +324,7 @@ impl Verdict {
         if purpose.moves_money() { Self::Committed } else { Self::Unpaid { state } }
     }
 
-    pub fn new(outcome: Outcome, request: &Request) -> Self {
+    pub fn new(network: &Network, outcome: Outcome, request: &Request) -> Self {
         match outcome {
             Outcome::Committed => Self::of_commit(request.purpose()),
             Outcome::Aborted { reason, .. } if UndatedKey::is_retryable(request, outcome) => {
@@ -333,7 +334,11 @@ impl Verdict {
             }
             Outcome::Aborted { reason, leg } => {
                 let account = request.account_of(leg).filter(|_| reason != Reason::Expired);
-                Self::Aborted { reason, account }
+                Self::Aborted {
+                    reason,
+                    account,
+                    explanation: explain(network, request, reason, leg),
+                }
             }
             Outcome::Void(void) => Self::Void { explanation: void.explanation() },
         }

@@ -22,7 +22,7 @@ use crate::{
     sample::Sample,
 };
 
-/// A batch that has waited this long for its receiver is overdue, and so is a block that a replica lacks.
+/// A batch that has waited this long for its receiver is overdue.
 const OVERDUE: Duration = Duration::from_secs(2);
 
 #[derive(Serialize)]
@@ -152,7 +152,7 @@ impl Picture {
     ) -> Self {
         let then = earlier.iter().rfind(|then| now.taken - then.taken >= OVERDUE);
         let shards = network.shards().map(|shard| {
-            Shard::new(network, shard, then, now, rates.map(|rates| rates[shard.index()].figures()))
+            Shard::new(network, shard, now, rates.map(|rates| rates[shard.index()].figures()))
         });
         let pairs = network.shards().flat_map(|from| network.shards().map(move |to| (from, to)));
         Self {
@@ -167,17 +167,10 @@ impl Picture {
 }
 
 impl Shard {
-    fn new(
-        network: &Network,
-        shard: ShardId,
-        then: Option<&Sample>,
-        now: &Sample,
-        rates: Option<Figures>,
-    ) -> Self {
+    fn new(network: &Network, shard: ShardId, now: &Sample, rates: Option<Figures>) -> Self {
         let (health, pulse, tip) =
             (&now.shards[shard.index()], now.pulses[shard.index()], now.tip(shard));
-        let due_height = then.and_then(|then| then.tip(shard)).map_or(0, |header| header.height);
-        let describe = |id| Replica::new(network, id, health, tip, due_height);
+        let describe = |id| Replica::new(network, id, health, tip);
         let replicas = Vec::from_iter(shard.replicas().map(describe));
         let block = tip.map(|header| LatestBlock {
             height: header.height,
@@ -222,18 +215,16 @@ impl Replica {
         id: ReplicaId,
         health: &ShardHealth,
         highest: Option<&Header>,
-        due_height: u64,
     ) -> Self {
         let status = health.replicas[usize::from(id.index)].1.as_ref();
         let own = status.and_then(|status| Some(&status.tip.as_ref()?.header));
         let both = highest.zip(own);
-        let keeps_up = own.is_some_and(|header| header.height >= due_height);
         let entry = network.replica(id).expect("only the manifest's replicas are asked");
         Self {
             id,
             state: match status {
                 None => State::Down,
-                Some(status) if status.voting && keeps_up => State::Voting,
+                Some(status) if health.votes(status) => State::Voting,
                 Some(_) => State::Behind,
             },
             caught_in: health.equivocations().find(|it| it.replica == id).map(|proof| proof.view()),

@@ -14,7 +14,7 @@ pub mod tcp;
 use std::{collections::BTreeSet, time::Duration};
 
 use bytes::Bytes;
-use tallyport_protocol::{Contacts, CooperativeId, Network, ReplicaId, ShardId};
+use tallyport_protocol::{CertifiedBooks, Contacts, CooperativeId, Network, ReplicaId, ShardId};
 
 pub use clock::{Clock, CoreTimes, TokioClock, unix_ms};
 pub use credentials::{Credentials, CredentialsError};
@@ -95,6 +95,9 @@ pub trait Links: Send + Sync + 'static {
 
     /// Goes by these keys and addresses from now on, and closes each link whose other end has lost its name.
     fn follow(&self, _contacts: &Contacts) {}
+
+    /// Shows anyone who asks for news this header, in which the caller's shard has given a round up.
+    fn show_fence(&self, _proof: CertifiedBooks) {}
 
     /// The rights, all together, of the linked clients that do not speak this wire.
     fn older_clients(&self, _wire: u8) -> Rights {

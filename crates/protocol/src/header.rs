@@ -88,6 +88,12 @@ impl Stamp {
 }
 
 impl Header {
+    /// Whether a replica whose latest block is so many blocks before this one, or after it, keeps up with its shard.
+    /// One that does not is in no quorum, whatever it says of itself. It has 5 s, since healthy replicas drift apart under load.
+    pub fn keeps_up(&self, blocks_behind: u64) -> bool {
+        blocks_behind.saturating_mul(self.beat_ms.into()) <= 5_000
+    }
+
     /// The furthest that a block's time may be ahead of its child's date, and still be kept.
     pub const MAX_STANDSTILL_MS: u64 = 5_000;
 

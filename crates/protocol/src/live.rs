@@ -94,11 +94,6 @@ impl LiveNetwork {
         self.0.is_disputed.swap(false, Ordering::Relaxed)
     }
 
-    /// Gives another reason to ask, such as that no link opens.
-    pub fn dispute(&self) {
-        self.0.is_disputed.store(true, Ordering::Relaxed);
-    }
-
     fn is_behind(&self, epoch: u32, is_proved: bool) -> bool {
         let latest = self.latest();
         (latest.epoch(), latest.is_proved()) < (epoch, is_proved)

@@ -9,8 +9,9 @@ use std::{
 
 use anyhow::{Context, Result};
 use tallyport_client::unix_ms;
-use tallyport_protocol::{CooperativeId, PublicKey, SecretKey};
+use tallyport_protocol::{Change, CooperativeId, PublicKey, SecretKey};
 
+use super::{Fences, Proposal, Proposed, Signer};
 use crate::{
     durable,
     folder::{
@@ -43,16 +44,21 @@ fn key_in(file: &Path) -> Result<PublicKey> {
     Ok(read_secret(file, "the newcomer")?.public())
 }
 
-/// The date for the next amendment, which is the present unless one has been kept.
+/// The date for a new shard. It is the present, unless a key here has signed another in a round that is still open.
 pub fn date_ms(folder: &NetworkFolder) -> Result<u64> {
-    let file = path(folder).join(format!("{}.date", folder.network().epoch() + 1));
-    let read = || {
-        durable::create_folder(&folder.council_path())?;
-        durable::create_folder(&path(folder))?;
-        durable::create_if_missing(&file, unix_ms().to_string().as_bytes())?;
-        anyhow::Ok(fs::read_to_string(&file)?.parse()?)
-    };
-    read().with_context(|| format!("cannot keep the date in {}", file.display()))
+    let given_up = Fences::known(folder, Vec::new()).last_round();
+    for file in Signer::at_hand(folder).iter().flat_map(|it| it.signed(folder.network())) {
+        if let Proposed::Amendment(signed) = Proposal::read(&file, folder)?.proposed
+            && Some(signed.motion.round) > given_up
+        {
+            for change in &signed.motion.changes {
+                if let Change::AddShard(shard) = change {
+                    return Ok(shard.planned_ms);
+                }
+            }
+        }
+    }
+    Ok(unix_ms())
 }
 
 pub(super) fn keep_key(

@@ -1,43 +1,52 @@
 //! Keeping a folder up with its network's amendments.
 //!
-//! Every client learns them from the first replica that it talks to, and shares them with the folder. Whoever must
-//! know them sooner calls [`follow`](NetworkFolder::follow), and whoever would refuse something by the manifest calls
-//! [`judge`](NetworkFolder::judge). They are written to `network.toml`, so that `tallyport verify` and the next
-//! command have them too.
+//! A program [follows](NetworkFolder::follow_within) before it acts, and its clients learn of later amendments from their
+//! links. Whoever would refuse something by the manifest calls [`judge`](NetworkFolder::judge), which asks again, and waits
+//! longer. The amendments are written to `network.toml`, so that `tallyport verify` and the next command have them too.
 
 use std::{fs, mem, path::PathBuf, sync::mpsc, thread, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use tallyport_client::{Client, Credentials};
-use tallyport_net::Rights;
-use tallyport_protocol::{CooperativeId, Enactment, Network, ShardId};
+use tallyport_protocol::{CooperativeId, Enactment, Network, PublicKey, SecretKey, ShardId};
 
-use super::{AUDITOR_KEY, NetworkFolder, cooperative_key, manifest_file, news, reread_manifest};
+use super::{
+    AUDITOR_KEY, NetworkFolder, cooperative_key, manifest_file,
+    news::{self, Heard},
+    read_secret, reread_manifest,
+};
 use crate::durable;
 
 /// How often a program that serves looks for new amendments and new keys.
 const WATCH_PAUSE: Duration = Duration::from_millis(500);
 
-/// How long it waits before it tries again with keys that the network does not list yet.
+/// How much longer it waits while it has a key that the network does not list yet, or turns away.
 const UNLISTED_PAUSE: Duration = Duration::from_secs(1);
+
+/// How many round trips it takes to fetch both amendments and rekeys.
+const START_ROUND_TRIPS: u32 = 6;
 
 fn changes(network: &Network) -> u32 {
     network.epoch() + network.rekeys().count()
 }
 
 impl NetworkFolder {
-    /// Asks the replicas for the latest amendments, which needs no key, and blocks for a few seconds at most.
-    /// Returns whether any answered. It fails only if the folder had an amendment that has been abandoned.
-    pub fn follow(&self) -> Result<bool> {
-        self.follow_with(None)
+    /// Asks the replicas for the latest amendments and rekeys, which needs no key, and blocks for `patience` at most.
+    /// It fails only if the folder had an amendment that has been abandoned.
+    pub fn follow_within(&self, patience: Duration) -> Result<Heard> {
+        let mut heard = news::ask(self, patience);
+        heard.overruling.take().map_or(Ok(heard), |it| self.give_way_to(&it))
     }
 
-    /// Rekeys are told only on a link, so it also dials with a key that is listed, and with `unlisted` ones.
-    pub(super) fn follow_with(&self, unlisted: Option<&Credentials>) -> Result<bool> {
-        let listed = self.each_key_at_hand().find(|it| it.check(&self.network).is_ok());
-        let own = listed.or_else(|| self.each_key_at_hand().next().filter(|_| unlisted.is_none()));
-        let heard = news::ask(&self.network, own.into_iter().chain(unlisted.cloned()).collect());
-        heard.overruling.map_or(Ok(heard.answers > 0), |it| self.give_way_to(&it))
+    /// The same, for as long as the dials take, which is a few seconds at most. Returns whether any replica answered.
+    pub fn follow(&self) -> Result<bool> {
+        Ok(self.follow_within(Duration::MAX)?.answers > 0)
+    }
+
+    /// How long a silent network may delay a program's start.
+    pub fn start_patience(&self) -> Duration {
+        let round_trip = Duration::from_millis(self.network.timing().round_trip_ms.into());
+        news::START_PATIENCE + START_ROUND_TRIPS * round_trip
     }
 
     /// Runs a check that goes by the manifest. It follows the network before it lets that fail.
@@ -97,21 +106,27 @@ impl NetworkFolder {
         Ok(news.iter().try_for_each(|news| self.network.learn(news, &mut rand::rng()))?)
     }
 
-    /// The keys for these rights, unless all have been [replaced](Self::replaced_key). Any that has not must be listed.
-    fn renewed_credentials(&self, rights: &Rights) -> Result<Option<Credentials>> {
-        let (mut present, mut replaced) = (rights.clone(), Vec::new());
-        for &id in &rights.cooperatives {
-            if let Some(key) = self.replaced_key(id) {
-                present.cooperatives.remove(&id);
-                replaced.push((id, key));
+    /// Gives a client those of its keys' successors that are here, and has it stop dialling with any that has been replaced.
+    /// Returns false while a key here is not listed yet. A file that is gone or damaged changes nothing.
+    fn renew_keys(&self, client: &Client) -> bool {
+        let (mut keys, mut are_known): (Credentials, _) = (client.credentials(), true);
+        let mut renew = |held: &mut SecretKey, file: PathBuf, listed: Option<&PublicKey>| {
+            let Ok(key) = read_secret(&file, "its owner") else { return };
+            if Some(&key.public()) == listed {
+                *held = key;
+            } else {
+                are_known &= key.public() == held.public();
             }
+        };
+        for (&id, held) in &mut keys.cooperatives {
+            let listed = self.network.signing_key(id).map(|(_, key)| key);
+            renew(held, cooperative_key(&self.path, id), listed);
         }
-        if present == Rights::default() {
-            return Ok(None);
+        if let Some(held) = &mut keys.auditor {
+            renew(held, self.path.join(AUDITOR_KEY), Some(&self.network.manifest().auditor));
         }
-        let mut credentials = self.credentials_for(&present)?;
-        credentials.cooperatives.extend(replaced);
-        Ok(Some(credentials))
+        client.replace_keys(keys);
+        are_known
     }
 
     /// From now on, saves the amendments that `client` learns, and tells it of those that others save. It also
@@ -129,12 +144,14 @@ impl NetworkFolder {
         let files = rights.cooperatives.iter().map(|&id| cooperative_key(&self.path, id));
         let files =
             Vec::from_iter(files.chain(rights.auditor.then(|| self.path.join(AUDITOR_KEY))));
-        let (mut saved, mut loaded) = (0, Default::default());
+        let (mut saved, mut loaded, mut awaits_news) = (0, Default::default(), false);
         let date = |file: &PathBuf| fs::metadata(file).and_then(|it| it.modified()).ok();
-        let mut read = date(&self.manifest_path());
+        let (mut read, mut refusals, mut has_asked) = (date(&self.manifest_path()), 0, false);
         let (looked, first_look) = mpsc::sync_channel(1);
         let watch = move || loop {
-            if folder.network.take_dispute() {
+            let is_turned_away = mem::replace(&mut refusals, client.refusals()) != refusals;
+            let is_asking = folder.network.take_dispute() || is_turned_away || awaits_news;
+            if is_asking {
                 folder.follow().map(drop).unwrap_or_else(warn);
             }
             let written = date(&folder.manifest_path());
@@ -146,22 +163,17 @@ impl NetworkFolder {
                 folder.reread_amendments().unwrap_or_else(warn);
             }
             let seen = (Vec::from_iter(files.iter().map(date)), changes(&folder.network));
-            let mut pause = WATCH_PAUSE;
             if seen != loaded {
-                match folder.renewed_credentials(&rights) {
-                    Ok(credentials) => {
-                        credentials.into_iter().for_each(|it| client.replace_keys(it));
-                        loaded = seen;
-                    }
-                    Err(_) => pause += UNLISTED_PAUSE,
-                }
+                let renew = || folder.renew_keys(&client).then_some(()).context("it is not listed");
+                (awaits_news, loaded) = (folder.judge(renew).is_err(), seen);
             }
             _ = looked.try_send(());
             if saved < changes(&folder.network) {
                 saved = changes(&folder.network);
                 folder.save_amendments().unwrap_or_else(warn);
             }
-            thread::sleep(pause);
+            let is_in_vain = mem::replace(&mut has_asked, is_asking) && is_asking;
+            thread::sleep(if is_in_vain { WATCH_PAUSE + UNLISTED_PAUSE } else { WATCH_PAUSE });
         };
         thread::Builder::new().name("folder".to_owned()).spawn(watch)?;
         first_look.recv().map_err(std::io::Error::other)

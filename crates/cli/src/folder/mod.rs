@@ -225,6 +225,19 @@ impl NetworkFolder {
         (public != *present && self.network.has_signed_with(id, &public)).then_some(key)
     }
 
+    /// The same as credentials, of a cooperative or else of the auditor.
+    pub fn replaced_credentials(&self, id: Option<CooperativeId>) -> Option<Credentials> {
+        if let Some(id) = id {
+            return Some(Credentials {
+                cooperatives: [(id, self.replaced_key(id)?)].into(),
+                auditor: None,
+            });
+        }
+        let key = read_secret(&self.path.join(AUDITOR_KEY), "the auditor").ok()?;
+        let age = self.network.epochs().position(|it| it.manifest().auditor == key.public())?;
+        (age > 0).then(|| Credentials { auditor: Some(key), ..Credentials::default() })
+    }
+
     /// A cooperative whose key is here, if the auditor's is not.
     pub fn stand_in_for_auditor(&self) -> Option<CooperativeId> {
         self.cooperatives_at_hand().next().filter(|_| !self.path.join(AUDITOR_KEY).exists())
@@ -329,7 +342,7 @@ impl NetworkFolder {
         let check =
             || credentials.check(&self.network).err().filter(|it| *it != CredentialsError::Empty);
         if check().is_some() {
-            self.follow_with(Some(&credentials))?;
+            self.follow()?;
         }
         Err(match check() {
             None => return Ok(credentials),

@@ -48,7 +48,6 @@ fn a_malformed_request_is_refused() {
             ("balance 1:18446744073709551616", "not an account"),
             ("account open 1:18446744073709551616", "not an account"),
             ("account melt 1:7", "melt"),
-            ("lookup 17", "not a UUID"),
             ("verify missing.receipt", "cannot read missing.receipt"),
         ],
     );

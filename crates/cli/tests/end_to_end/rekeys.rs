@@ -25,6 +25,10 @@ fn a_rekey_that_lost_to_another_under_its_number_is_signed_again() {
         let made = scratch.json(&format!("amend keygen {dir}/cooperatives/1.next.key"), 0);
         let key = made["key"].as_str().unwrap().parse().unwrap();
         let rekey = Rekey::sign(folder.network(), id, key, now_ms, &recovery).unwrap();
+        // Each has begun, as if its command had been cut short, before either has heard of the other.
+        let own = NetworkFolder::open(&scratch.path(dir)).unwrap();
+        own.live_network().learn_rekeys(std::slice::from_ref(&rekey)).unwrap();
+        own.save_amendments().unwrap();
         format!("amend --dir {dir} rekey 1 --consent {}", hex::encode(encode(&rekey)))
     });
     scratch.json(&first, 0);

@@ -8,6 +8,7 @@ mod decisions;
 mod early_proofs;
 mod epochs;
 mod feeds;
+mod health;
 mod home;
 mod inspection;
 mod keeping;

@@ -5,7 +5,15 @@
 //! would only limit the replay of a `Syn`, which earns nothing: the listener believes a dialler
 //! after its `Ack`, which answers a fresh key.
 
-use std::{io, pin::pin, sync::Arc, time::Duration};
+use std::{
+    io,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering},
+    },
+    time::Duration,
+};
 
 use commonware_codec::{Copying, DecodeExt, Encode, FixedSize};
 use commonware_cryptography::{
@@ -15,7 +23,8 @@ use commonware_cryptography::{
 use commonware_cryptography_curve25519::signing::{SigningKey, VerifyingKey};
 use parking_lot::Mutex;
 use tallyport_protocol::{
-    Contacts, Domain, LiveNetwork, Network, PublicKey, Replica, ReplicaId, SecretKey, Versions,
+    CertifiedBooks, Contacts, Domain, LiveNetwork, Network, PublicKey, Replica, ReplicaId,
+    SecretKey, Versions,
 };
 use tokio::{
     io::{AsyncReadExt, AsyncWriteExt},
@@ -29,7 +38,7 @@ use super::{
     connection::Connection,
     grants::Grants,
     hello::{self, Complaints, Incompatible},
-    news::{Errand, NOBODY},
+    news::{self, Errand, NOBODY},
     records::{Reader, Writer},
     refused, socket,
 };
@@ -53,6 +62,10 @@ pub struct Identity {
     pub contacts: watch::Sender<Contacts>,
     pub key: SecretKey,
     pub role: Role,
+    /// What a replica's [summary](news::Summary) shows.
+    pub fence: Mutex<Option<CertifiedBooks>>,
+    /// How often a replica has hung up on this client's grants.
+    pub refusals: AtomicU64,
     /// The exchanges of [news](super::news) that this end wants, and those that others want of it.
     errands: [mpsc::Sender<Errand>; 2],
     about_replicas: Complaints,
@@ -75,14 +88,24 @@ impl Identity {
         role: Role,
     ) -> (Self, [mpsc::Receiver<Errand>; 2]) {
         let [(ask, asking), (answer, answering)] = [(); 2].map(|()| mpsc::channel(MAX_ERRANDS));
-        let (about_replicas, about_strangers) = Default::default();
+        let (fence, refusals, about_replicas, about_strangers) = Default::default();
         let contacts = watch::Sender::new(match role {
             Role::Replica(me) => Contacts::of_replica(network.clone(), me, &key.public(), 0),
             Role::Client(_) => Contacts::of_client(network.clone()),
         });
         let (network, errands) = (network.into(), [ask, answer]);
         (
-            Self { network, contacts, key, role, errands, about_replicas, about_strangers },
+            Self {
+                network,
+                contacts,
+                key,
+                role,
+                fence,
+                refusals,
+                errands,
+                about_replicas,
+                about_strangers,
+            },
             [asking, answering],
         )
     }
@@ -137,7 +160,12 @@ impl Identity {
             encrypt(stream, entry.key, secret, [ours, theirs], FROM_LISTENER, FROM_DIALLER);
         if let Role::Client(grants) = &self.role {
             let grants = grants.lock().clone();
-            grants.present(&mut connection.writer, &self.network).await?;
+            let admitted = async {
+                grants.present(&mut connection.writer, &self.network).await?;
+                connection.confirm().await
+            };
+            let turned_away = |_: &_| _ = self.refusals.fetch_add(1, Ordering::Relaxed);
+            return admitted.await.inspect(|_| doubt.1 = None).inspect_err(turned_away);
         }
         let mut confirmed = pin!(connection.confirm());
         // A peer that has not heard of this key waits for news of it, and may be about to vote without us.
@@ -181,7 +209,9 @@ impl Identity {
             None => PublicKey(read(&mut stream).await?),
         };
         if dialler == NOBODY {
-            _ = self.errands[1].try_send(Errand::Answer(stream));
+            if let Some(errand) = news::receive(self, stream, theirs).await? {
+                _ = self.errands[1].try_send(errand);
+            }
             return Ok(None);
         }
         let syn = read(&mut stream).await?;

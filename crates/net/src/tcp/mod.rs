@@ -54,11 +54,16 @@ mod switchboard;
 mod vetting;
 mod wire;
 
-use std::{collections::BTreeMap, io, mem, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    io, mem,
+    sync::{Arc, atomic::Ordering},
+    time::Duration,
+};
 
 use bytes::Bytes;
 use parking_lot::Mutex;
-use tallyport_protocol::{Contacts, Network, PublicKey, ReplicaId, SecretKey};
+use tallyport_protocol::{CertifiedBooks, Contacts, Network, PublicKey, ReplicaId, SecretKey};
 use tokio::{runtime::Handle, sync::mpsc, task::JoinSet, time::Instant};
 
 pub(crate) use self::jack::Ear;
@@ -76,7 +81,7 @@ pub use self::{
     driver::Coalescer,
     hello::{Incompatible, probe},
     limits::MAX_CLIENTS_PER_GRANTOR,
-    news::ask_for_news,
+    news::{Inquiry, Summary},
     port::Port,
     reactor::Reactor,
 };
@@ -193,6 +198,11 @@ pub struct Pass {
 }
 
 impl Pass {
+    /// How often a replica has hung up on it. A replica gives no reason, but a key may have been replaced.
+    pub fn refusals(&self) -> u64 {
+        self.identity.refusals.load(Ordering::Relaxed)
+    }
+
     /// Has these keys vouch for the links that it opens from now on. Links that fewer keys have opened are closed.
     pub fn renew(&self, credentials: &Credentials) {
         if let Identity { network, key, role: Role::Client(grants), .. } = &*self.identity {
@@ -364,6 +374,10 @@ impl Links for TcpLinks {
             }
             known.clone_from(contacts);
         });
+    }
+
+    fn show_fence(&self, proof: CertifiedBooks) {
+        *self.endpoint.identity.fence.lock() = Some(proof);
     }
 
     fn older_clients(&self, wire: u8) -> Rights {

@@ -57,6 +57,8 @@ impl Probes {
 pub struct Gauges {
     /// Whether the replica votes.
     pub voting: bool,
+    /// Whether `/readyz` says so.
+    pub is_ready: bool,
     /// The view of its latest final block.
     pub final_view: u64,
     /// See [`Health::missing_segments`].
@@ -82,9 +84,18 @@ impl Prober {
     pub async fn read(mut self) -> Option<Gauges> {
         let (reply, answer) = oneshot::channel();
         self.0.try_send(reply).ok()?;
-        let Vitals { has_proof_of_fork, voting, tip, archive, .. } = answer.await.ok()?;
+        let vitals = answer.await.ok()?;
+        let is_ready = vitals.check_ready().is_ok();
+        let Vitals { has_proof_of_fork, voting, tip, archive, .. } = vitals;
         let Health { missing_segments, failures, .. } = archive;
-        Some(Gauges { voting, final_view: tip.view, missing_segments, failures, has_proof_of_fork })
+        Some(Gauges {
+            voting,
+            is_ready,
+            final_view: tip.view,
+            missing_segments,
+            failures,
+            has_proof_of_fork,
+        })
     }
 }
 
@@ -96,6 +107,10 @@ pub(crate) struct Vitals {
     pub clock_ms: u64,
     /// The [age of its shard's pulse](crate::service::Service::pulse_age).
     pub pulse_age: Option<Duration>,
+    /// The view of the latest block that it knows to be final, whether or not it has that.
+    pub final_view: u64,
+    /// Whether its tip says that it has missed its turn to lead.
+    pub is_absent: bool,
     pub view: u64,
     pub voting: bool,
     pub amnesia: bool,
@@ -121,6 +136,35 @@ pub(crate) struct Vitals {
     pub archive: Health,
     /// What each account has had of its time, and whether that account is resting.
     pub usage: Vec<(Account, Usage, bool)>,
+}
+
+/// The pulse of a ready replica's shard is no older. That leaves room for a few leader changes.
+const READY_AGE: Duration = Duration::from_secs(5);
+
+impl Vitals {
+    /// Says why its shard cannot count on it, if it cannot.
+    pub fn check_ready(&self) -> Result<(), &'static str> {
+        if self.is_forked {
+            Err("not voting: its shard has forked")
+        } else if !self.voting {
+            Err("not voting: it is catching up, or waiting for its shard")
+        } else if self.pulse_age.is_none_or(|age| age > READY_AGE) {
+            Err("no recent blocks of three leaders: its shard is stalled, or it is cut off")
+        } else if !self.tip.keeps_up(self.blocks_behind()) {
+            Err("not voting in time: it is more than 5 s behind its shard")
+        } else {
+            Ok(())
+        }
+    }
+
+    /// On a jammed line it hears of later blocks as late as it gets them, and only its tip's date shows the lag.
+    /// A clock may be wrong, so that counts only against a replica that also misses its turns.
+    fn blocks_behind(&self) -> u64 {
+        let age_ms =
+            if self.is_absent { self.clock_ms.saturating_sub(self.tip.time_ms) } else { 0 };
+        let by_date = age_ms / u64::from(self.tip.beat_ms.max(1));
+        self.final_view.saturating_sub(self.tip.view).max(by_date)
+    }
 }
 
 /// The figures that a replica keeps only in order to report them, and who asks for them.

@@ -24,6 +24,7 @@ const REMINDER: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub(super) struct Told {
     epoch: u32,
+    fence: Option<Fence>,
     reminded: Duration,
 }
 
@@ -37,6 +38,18 @@ impl Node {
         self.follow_term();
         self.tell_of_new_epoch();
         self.follow_rekeys();
+        self.show_fence();
+    }
+
+    /// Whoever proposes the next amendment needs its round, and may have no key that opens a link.
+    fn show_fence(&mut self) {
+        let fence = self.chain.ledger().settled().fence();
+        if fence != self.told.fence.as_ref()
+            && let Some(proof) = self.chain.certified_books()
+        {
+            self.told.fence = fence.cloned();
+            self.post.show_fence(proof);
+        }
     }
 
     /// Goes on in the epoch that the disk had. The others have been told of that before.

@@ -48,6 +48,8 @@ impl Node {
             tip: self.chain.tip().clone(),
             clock_ms: self.host.clock.unix_ms(),
             pulse_age: self.service.pulse_age(now),
+            final_view: self.chain.latest_final_view(),
+            is_absent: self.chain.tip().absent & (1 << self.host.me.index) != 0,
             view: self.consensus.progress().view,
             voting: self.takes_part(),
             is_forked: self.halt.fork.is_some(),

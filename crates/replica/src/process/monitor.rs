@@ -3,7 +3,7 @@
 //! | Path | 200 means |
 //! |---|---|
 //! | `/healthz` | The replica's loop answers. It does not while it replays its log. |
-//! | `/readyz` | It also votes, and has lately seen blocks of more than f leaders become final. |
+//! | `/readyz` | It also votes, keeps up with its shard, and has lately seen blocks of more than f leaders become final. |
 //! | `/metrics` | Here are its figures, for Prometheus. |
 //!
 //! Anything less is a 503 that says why. The port is a task on the replica's one thread, and the
@@ -60,9 +60,6 @@ const ACCEPT_PAUSE: Duration = Duration::from_millis(100);
 /// How long the loop has to answer.
 const PATIENCE: Duration = Duration::from_secs(2);
 
-/// The pulse of a ready replica's shard is no older. That leaves room for a few leader changes.
-const READY_AGE: Duration = Duration::from_secs(5);
-
 const PLAIN: &str = "text/plain; charset=utf-8";
 
 pub(crate) struct Monitor {
@@ -107,7 +104,10 @@ impl Monitor {
     async fn answer(&self, path: &str) -> Result<(&'static str, String), Refusal> {
         match path {
             "/healthz" => self.vitals().await.map(|_| (PLAIN, "alive\n".to_owned())),
-            "/readyz" => self.vitals().await?.check_ready().map(|()| (PLAIN, "ready\n".to_owned())),
+            "/readyz" => {
+                self.vitals().await?.check_ready().map_err(unavailable)?;
+                Ok((PLAIN, "ready\n".to_owned()))
+            }
             "/metrics" => Ok((prometheus_text::CONTENT_TYPE, self.metrics(self.vitals().await?))),
             _ => Err((StatusCode::NOT_FOUND, "there are /healthz, /readyz and /metrics")),
         }
@@ -138,22 +138,6 @@ type Refusal = (StatusCode, &'static str);
 
 fn unavailable(why: &'static str) -> Refusal {
     (StatusCode::SERVICE_UNAVAILABLE, why)
-}
-
-impl Vitals {
-    fn check_ready(&self) -> Result<(), Refusal> {
-        if self.is_forked {
-            Err(unavailable("not voting: its shard has forked"))
-        } else if !self.voting {
-            Err(unavailable("not voting: it is catching up, or waiting for its shard"))
-        } else if self.pulse_age.is_none_or(|age| age > READY_AGE) {
-            Err(unavailable(
-                "no recent blocks of three leaders: its shard is stalled, or it is cut off",
-            ))
-        } else {
-            Ok(())
-        }
-    }
 }
 
 impl Collector for Vitals {

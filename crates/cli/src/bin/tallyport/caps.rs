@@ -124,8 +124,9 @@ pub async fn run(command: Command) -> Result<Answer> {
 fn open(args: &session::Args) -> Result<Session> {
     let session = Session::open(args)?;
     // A network that does not answer may have switched.
-    let is_heard = session.folder.follow()?;
-    ensure!(session.network().has_format_3() || !is_heard, NEEDS_FORMAT_3);
+    if !session.network().has_format_3() && session.is_current()? {
+        ensure!(session.network().has_format_3(), NEEDS_FORMAT_3);
+    }
     Ok(session)
 }
 

@@ -18,6 +18,7 @@ use crate::{
     outcome,
     output::Kind,
     question::Question,
+    refusal,
     session::{self, Session},
 };
 
@@ -45,7 +46,7 @@ impl Args {
 
     /// The network, unless its folder cannot be used.
     pub fn network(&self) -> Option<LiveNetwork> {
-        Some(Session::open(&self.session).ok()?.network().clone())
+        Some(Session::offline(&self.session).ok()?.network().clone())
     }
 }
 
@@ -96,7 +97,7 @@ impl Doubt {
 
 /// What a failure amounts to if the request may have been sent before, from any machine.
 pub fn leave_open(error: anyhow::Error) -> Result<Answer> {
-    if let Some(Error::IdReused(_)) = error.downcast_ref() {
+    if refusal::is_proof(&error) {
         return Err(error);
     }
     Ok(left_open(error))

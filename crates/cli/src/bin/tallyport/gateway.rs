@@ -82,6 +82,8 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
         _ = rustix::thread::disable_transparent_huge_pages(true);
     }
     let keys = keys(&folder, &ids)?.into_iter();
+    // Its pools are made by where the cooperatives live.
+    folder.follow_within(folder.start_patience())?;
     let settings = keys
         .map(|key| settings(&folder, key, args.cached_entries, args.max_disk_gib, args.max_pending))
         .collect();

@@ -37,6 +37,7 @@ mod period;
 mod positions;
 mod programs;
 mod question;
+mod refusal;
 mod replica;
 mod request;
 mod reservation;
@@ -55,14 +56,14 @@ mod version;
 mod web;
 mod webhook;
 
-use std::{env, iter, path::PathBuf, process::ExitCode};
+use std::{iter, path::PathBuf, process::ExitCode};
 
 use anyhow::Result;
 use clap::{ArgMatches, CommandFactory, FromArgMatches, Parser, Subcommand};
 use futures::FutureExt;
 use tallyport::private::{act_as_owner_of, keep_new_files_private};
 
-use crate::answer::{Answer, Format, Verdict, note, warn};
+use crate::answer::{Answer, Format, Verdict, note};
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -158,19 +159,13 @@ fn main() -> ExitCode {
         .and_then(|matches| Ok((Cli::from_arg_matches(&matches)?, matches)));
     let (cli, matches) = match parsed {
         Ok(parsed) => parsed,
-        Err(error) => return refuse_arguments(&error),
+        Err(error) => return refusal::of_arguments(&Cli::command(), &error),
     };
     let format = if cli.json { Format::Json } else { Format::Text };
     if !matches!(&cli.command, Command::Deploy(command) if command.is_public()) {
         keep_new_files_private();
     }
-    // A command fails only before it has changed anything. After that it has an answer.
-    let refuse = |error| Answer::error(Verdict::BadInput, error);
-    if let Err(error) = enter_folder(&matches) {
-        return refuse(error).print(format);
-    }
-    let matches = innermost(&matches);
-    let asks_one_thing = match &cli.command {
+    let is_request = match &cli.command {
         Command::Transfer(_)
         | Command::Return(_)
         | Command::Account(_)
@@ -178,9 +173,17 @@ fn main() -> ExitCode {
         | Command::Retry(_) => true,
         Command::Amend(args) => args.is_request(),
         Command::Reservation(command) => command.is_request(),
-        Command::Balance(_) | Command::Status(_) => true,
         _ => false,
     };
+    let asks_one_thing =
+        is_request || matches!(cli.command, Command::Balance(_) | Command::Status(_));
+    let verb = matches.subcommand_name().unwrap_or_default();
+    let is_named = is_request && refusal::names_a_request(verb, innermost(&matches));
+    let refuse = |error| refusal::of_failure(error, is_named);
+    if let Err(error) = enter_folder(&matches) {
+        return refuse(error).print(format);
+    }
+    let matches = innermost(&matches);
     let answer = || run(cli.command, matches, format).unwrap_or_else(refuse);
     if asks_one_thing { deadline::watch(matches, format, answer) } else { answer() }.print(format)
 }
@@ -259,25 +262,4 @@ fn await_outcome(command: impl Future<Output = Result<Answer>>) -> Result<Answer
     // The answer must not wait for abandoned work, such as a name that will not resolve.
     runtime.shutdown_background();
     answer
-}
-
-/// Prints help, the version, or what is wrong with the arguments.
-fn refuse_arguments(error: &clap::Error) -> ExitCode {
-    let arguments =
-        Vec::from_iter(env::args_os().skip(1).map(|it| it.to_string_lossy().into_owned()));
-    let format =
-        if arguments.iter().any(|it| it == "--json") { Format::Json } else { Format::Text };
-    let text = error.to_string();
-    let message = text.split("\n\n").next().unwrap_or(&text).trim_start_matches("error: ");
-    if error.use_stderr() && request::is_named(&Cli::command(), &arguments, error) {
-        clearing::clear_named(&arguments).unwrap_or_else(warn);
-        let is_file = arguments.iter().any(|it| it.starts_with("--csv"));
-        let hint = if is_file { "A file is paid with `tallyport payroll FILE`." } else { "" };
-        return ending::left_open(message).paragraph(hint).print(format);
-    }
-    if error.use_stderr() && format == Format::Json {
-        return Answer::error(Verdict::BadInput, message).print(format);
-    }
-    let _ = error.print();
-    ExitCode::from(if error.use_stderr() { Verdict::BadInput } else { Verdict::Success } as u8)
 }

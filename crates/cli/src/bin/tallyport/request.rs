@@ -3,11 +3,8 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
-use clap::{
-    ValueEnum,
-    error::{ContextKind, ErrorKind},
-};
-use tallyport_client::{Client, Error, IdempotencyKey, Key, KeyError, UndatedKey, unix_ms};
+use clap::ValueEnum;
+use tallyport_client::{Client, Error, IdempotencyKey, Key, UndatedKey, unix_ms};
 use tallyport_gateway::PartyNames;
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Decimal, Exponent, Leg, Network, Receipt, RequestKey,
@@ -22,6 +19,7 @@ use crate::{
     ending::{self, Doubt, Ending},
     interrupt::Interrupt,
     question::{Body, Question},
+    refusal::Malformed,
     session::Session,
     undated,
 };
@@ -77,7 +75,7 @@ pub struct AccountArgs {
 }
 
 #[derive(Clone, Copy, ValueEnum)]
-enum Change {
+pub enum Change {
     /// Create it, empty
     Open,
     /// Refuse its debits for now, and let credits in
@@ -136,82 +134,56 @@ pub fn parse_leg(text: &str) -> Result<TypedLeg> {
     Ok(TypedLeg { account: account.parse()?, amount: amount.parse()? })
 }
 
-/// Whether arguments that cannot be parsed still name a request: they have a key, an id or a payroll's
-/// file, and the fault is not in the body.
-pub fn is_named(command: &clap::Command, arguments: &[String], error: &clap::Error) -> bool {
-    // A flag may have strayed before the verb, with a value that reads like another, as in `--dir dev`.
-    let verbs = arguments.iter().filter_map(|it| Some(command.find_subcommand(it)?.get_name()));
-    let has_strayed = arguments.first().is_some_and(|it| it.starts_with('-'));
-    let mut verbs = verbs.take(if has_strayed { usize::MAX } else { 1 });
-    if verbs.clone().any(|it| it == "payroll") {
-        // Without a flag that it needs, it has never run.
-        return error.kind() != ErrorKind::MissingRequiredArgument;
-    }
-    let may_send = verbs.any(|it| {
-        ["transfer", "return", "account", "retry", "lookup", "amend", "reservation"].contains(&it)
-    }) || error.kind() == ErrorKind::InvalidSubcommand;
-    // Legs beside a file are no payroll that any run can have begun.
-    let has_legs = arguments.iter().any(|it| parse_leg(it).is_ok());
-    // The flag of the key may be misspelt, and so may the verb of a payroll.
-    let is_name = |it: &String| {
-        let split = it.split_once('=').filter(|(flag, _)| flag.starts_with('-'));
-        let (flag, value) = split.unwrap_or((it, it));
-        ((flag == "--csv" || value.ends_with(".csv")) && !has_legs)
-            || matches!(value.parse::<IdempotencyKey>(), Ok(_) | Err(KeyError::Misquoted))
-            || value.parse::<RequestName>().is_ok()
-    };
-    let at_fault = error.get(ContextKind::InvalidArg).map(ToString::to_string).unwrap_or_default();
-    // A flag that lacks its value takes the next word, and one that cannot go with the legs is blamed on them.
-    let has_change = arguments.iter().any(|it| Change::from_str(it, false).is_ok())
-        && arguments.iter().any(|it| it.parse::<AccountId>().is_ok());
-    let is_in_body = !has_change
-        && error.kind() != ErrorKind::ArgumentConflict
-        && ["<ACCOUNT", "<CHANGE"].iter().any(|value| at_fault.contains(value));
-    // Any word can be an undated key, so only its flag shows one, or a flag that is like that.
-    let flag = at_fault.trim_start_matches('-').to_lowercase();
-    let is_like_key = flag.contains("key") || (flag.len() <= 4 && flag.contains('k'));
-    let has_key = (error.kind() == ErrorKind::UnknownArgument && is_like_key)
-        || arguments.iter().enumerate().any(|(at, it)| {
-            let next = arguments.get(at + 1).filter(|_| it == "--key").map(String::as_str);
-            let value = it.strip_prefix("--key=").or(next);
-            value.is_some_and(|it| it.parse::<Key>().is_ok()) && !at_fault.starts_with("--key")
-        });
-    may_send && (has_key || arguments.iter().any(is_name)) && !is_in_body
-}
-
 pub async fn transfer(args: TransferArgs) -> Result<Answer> {
-    send_typed(args.ending, args.key, None, |network| {
+    let extras =
+        Extras { names: PartyNames::given(args.payer_name, args.payee_name), consent: None };
+    send_typed(args.ending, args.key, extras, |network| {
         let exponent = network.exponent();
         let read =
             |legs: &[TypedLeg]| legs.iter().map(|it| it.read(exponent)).collect::<Result<_>>();
-        let mut transfer = Transfer {
+        Ok(Transfer {
             debits: read(&args.from)?,
             credits: read(&args.to)?,
             reference: args.reference.unwrap_or_default(),
             full_vote: args.full_vote,
             end_to_end: args.end_to_end.unwrap_or_default(),
             ..Default::default()
-        };
-        if let Some(names) = PartyNames::given(args.payer_name, args.payee_name) {
-            names.check(&transfer).map_err(|why| anyhow!(why))?;
-            transfer.names = names.seal(network, &transfer);
-            if transfer.names.is_none() {
-                warn("the names are left out, since this folder's manifest does not show that both cooperatives have opted in");
-            }
-        }
-        Ok(transfer)
+        })
     })
     .await
+}
+
+/// What goes with a request, and is no part of its body. A repeat may have others.
+#[derive(Default)]
+pub struct Extras {
+    pub names: Option<PartyNames>,
+    /// The settlement agent's.
+    pub consent: Option<Signature>,
+}
+
+/// A key for names may have been replaced, or given up, in any amendment. So they go only with a manifest that is current.
+fn seal(session: &Session, names: &PartyNames, transfer: &mut Transfer) -> Result<()> {
+    names.check(transfer).map_err(|why| anyhow!(why))?;
+    if !session.is_current()? {
+        warn("the names are left out, since too few replicas answer to show who may read them");
+        return Ok(());
+    }
+    transfer.names = names.seal(session.network(), transfer);
+    if transfer.names.is_none() {
+        warn("the names are left out, since not both cooperatives have opted in");
+    }
+    Ok(())
 }
 
 /// [Sends](send_new) the transfer that `read` makes of typed amounts, with the network's number of decimals.
 pub async fn send_typed(
     ending: ending::Args,
     key: Option<Key>,
-    consent: Option<Signature>,
+    extras: Extras,
     read: impl FnOnce(&Network) -> Result<Transfer>,
 ) -> Result<Answer> {
-    let network = match Session::open(&ending.session).map(|it| it.folder.live_network().clone()) {
+    let network = match Session::offline(&ending.session).map(|it| it.folder.live_network().clone())
+    {
         Ok(network) => network,
         Err(error) => {
             let mut clearing = Clearing::default();
@@ -223,12 +195,12 @@ pub async fn send_typed(
             });
         }
     };
-    let transfer = read(&network)?;
-    transfer.check().map_err(|it| anyhow!(it.shown(network.exponent())))?;
+    let transfer = read(&network).map_err(Malformed::of)?;
+    transfer.check().map_err(|it| Malformed::of(it.shown(network.exponent())))?;
     // An issue has no payer.
     let own = if transfer.debits.is_empty() { &transfer.credits } else { &transfer.debits };
     let own = Vec::from_iter(own.iter().map(|leg| leg.account));
-    send_new(ending, key, Action::Transfer(transfer), &own, consent).await
+    send_new(ending, key, Action::Transfer(transfer), &own, extras).await
 }
 
 pub async fn account(AccountArgs { change, account, key, ending }: AccountArgs) -> Result<Answer> {
@@ -239,7 +211,14 @@ pub async fn account(AccountArgs { change, account, key, ending }: AccountArgs) 
         Change::Unfreeze => AccountChange::Unfreeze,
         Change::Close => AccountChange::Close,
     };
-    send_new(ending, key.map(Key::Dated), Action::Account(account, change), &[account], None).await
+    send_new(
+        ending,
+        key.map(Key::Dated),
+        Action::Account(account, change),
+        &[account],
+        Extras::default(),
+    )
+    .await
 }
 
 pub async fn retry(AgainArgs { name, body, ending }: AgainArgs) -> Result<Answer> {
@@ -295,17 +274,17 @@ pub async fn send_new(
     key: Option<Key>,
     action: Action,
     accounts: &[AccountId],
-    consent: Option<Signature>,
+    extras: Extras,
 ) -> Result<Answer> {
     if let Some(Key::Undated(_)) = key {
-        UndatedKey::check_suits(&action)?;
+        UndatedKey::check_suits(&action).map_err(Malformed::of)?;
     }
     let mut clearing = Clearing::default();
     // An undated key may have had several attempts, and an earlier use that is forgotten.
     let id = if let Some(Key::Dated(key)) = &key { Some(key.id()) } else { None };
     let is_own = |it: &Receipt| Some(it.request.key.id) == id && it.request.action.is_like(&action);
     let answer = match ending.clear(&mut clearing, is_own) {
-        Ok(()) => sign_and_send(ending, key.as_ref(), action, accounts, consent, None).await,
+        Ok(()) => sign_and_send(ending, key.as_ref(), action, accounts, extras, None).await,
         Err(error) => Err(error),
     };
     clearing.end(if key.is_some() { answer.or_else(ending::leave_open) } else { answer })
@@ -316,13 +295,16 @@ pub async fn send_new(
 pub async fn sign_and_send(
     ending: ending::Args,
     key: Option<&Key>,
-    action: Action,
+    mut action: Action,
     accounts: &[AccountId],
-    consent: Option<Signature>,
+    Extras { names, consent }: Extras,
     interrupt: Option<Interrupt>,
 ) -> Result<Answer> {
     let ending = Ending::for_request(ending)?;
     let (session, submitter) = (&ending.session, accounts[0].cooperative);
+    if let (Some(names), Action::Transfer(transfer)) = (&names, &mut action) {
+        seal(session, names, transfer)?;
+    }
     let client = session.connect_for(accounts)?;
     let mut signed = match key {
         Some(Key::Undated(key)) => {

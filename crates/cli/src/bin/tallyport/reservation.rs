@@ -12,7 +12,7 @@ use crate::{
     answer::{Answer, Verdict, keyword},
     ending,
     layout::{date, table},
-    request::send_typed,
+    request::{Extras, send_typed},
     searching::{find_and_send, until_deadline},
     session::{self, Session},
 };
@@ -109,7 +109,7 @@ pub async fn run(command: Command) -> Result<Answer> {
     match command {
         Command::Make { from, to, amount, seconds, reference, end_to_end, sending } => {
             let [reference, end_to_end] = [reference, end_to_end].map(Option::unwrap_or_default);
-            send_typed(sending.ending, sending.key, None, |network| {
+            send_typed(sending.ending, sending.key, Extras::default(), |network| {
                 let legs = Transfer::between(
                     from,
                     to,

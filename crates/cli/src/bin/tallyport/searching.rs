@@ -12,7 +12,7 @@ use crate::{
     clearing::Clearing,
     ending::{self, leave_open},
     interrupt::Interrupt,
-    request::sign_and_send,
+    request::{Extras, sign_and_send},
     session::Session,
 };
 
@@ -68,7 +68,8 @@ pub async fn find_and_send(
         };
         transfer.check()?;
         let action = Action::Transfer(transfer);
-        sign_and_send(ending, key.as_ref(), action, &[own], None, Some(interrupt)).await
+        sign_and_send(ending, key.as_ref(), action, &[own], Extras::default(), Some(interrupt))
+            .await
     }
     .await;
     clearing.end(if key.is_some() { answer.or_else(leave_open) } else { answer })

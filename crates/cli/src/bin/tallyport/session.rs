@@ -1,8 +1,13 @@
 //! What the commands that talk to a network have in common: its folder, the keys to use, a
 //! deadline, and the heights that earlier calls have seen.
+//!
+//! A folder may have slept through any number of amendments, so a session follows the network as it opens. If no quorum
+//! answers in that moment, it goes on with what the folder has. Whatever would be wrong with an old
+//! manifest, and not merely refused by the replicas, first asks whether it [is current](Session::is_current).
 
 use std::{
     path::{Path, PathBuf},
+    sync::OnceLock,
     time::Duration,
 };
 
@@ -42,6 +47,9 @@ pub struct Args {
     #[arg(long, value_name = "SECONDS", default_value = "15", display_order = 92)]
     #[arg(value_parser = parse_timeout)]
     timeout: Duration,
+    /// The folder once it has followed, and whether a quorum answered. A command may open several sessions.
+    #[arg(skip)]
+    followed: OnceLock<(NetworkFolder, bool)>,
 }
 
 /// One call's use of a network.
@@ -53,18 +61,49 @@ pub struct Session {
     /// The longest that it waits for any one answer.
     pub timeout: Duration,
     pub deadline: Deadline,
+    has_heard_quorum: bool,
     sightings: Closing,
 }
 
 impl Session {
     pub fn open(args: &Args) -> Result<Self> {
-        let folder = NetworkFolder::open(&args.dir)?;
+        if let Some((folder, has_heard_quorum)) = args.followed.get() {
+            return Self::of(args, folder.clone(), *has_heard_quorum);
+        }
+        let mut session = Self::offline(args)?;
+        let patience = session.folder.start_patience().min(session.timeout / 4);
+        session.has_heard_quorum = session.folder.follow_within(patience)?.is_current;
+        // A command that needs them on file tries again, and says what fails.
+        _ = session.folder.save_amendments();
+        _ = args.followed.set((session.folder.clone(), session.has_heard_quorum));
+        Ok(session)
+    }
+
+    /// The same for a command that needs no network, and dials nobody.
+    pub fn offline(args: &Args) -> Result<Self> {
+        Self::of(args, NetworkFolder::open(&args.dir)?, false)
+    }
+
+    fn of(args: &Args, folder: NetworkFolder, has_heard_quorum: bool) -> Result<Self> {
         let path = folder.client_path();
         format_mark::check(&path).with_context(|| format!("cannot use {}", path.display()))?;
         let memory = Memory::new(path);
         let (only, deadline) = (args.only.map(CooperativeId), Deadline::given());
         let sightings = Closing(Sightings::of(&folder));
-        Ok(Self { folder, memory, only, timeout: args.timeout, deadline, sightings })
+        Ok(Self {
+            folder,
+            memory,
+            only,
+            timeout: args.timeout,
+            deadline,
+            has_heard_quorum,
+            sightings,
+        })
+    }
+
+    /// Whether the manifest is known to have every amendment. If it is not, the replicas get a second and longer chance.
+    pub fn is_current(&self) -> Result<bool> {
+        Ok(self.has_heard_quorum || self.folder.follow_within(self.patience() / 2)?.is_current)
     }
 
     /// How long to wait for something that the command can go on without, so that the rest has time too.

@@ -1,7 +1,7 @@
 //! `tallyport status`: a line for each shard, and in it a mark for each replica.
 //!
 //! A shard is serving if it has a [pulse](tallyport_client::Client::pulse). The marks are the
-//! replicas' own words. What `--timeout` cuts short is unknown. With the auditor's key it then watches the
+//! replicas' own words, unless [those cannot be true](ShardHealth::votes). What `--timeout` cuts short is unknown. With the auditor's key it then watches the
 //! serving shards for a moment, to name their busiest cooperatives.
 
 use std::{collections::BTreeSet, iter::zip, path::PathBuf, time::Duration};
@@ -18,7 +18,7 @@ use itertools::Itertools;
 use parking_lot::Mutex;
 use serde_json::{Value, json};
 use tallyport_client::{
-    Pulse, ShardLoad,
+    Client, Config, Pulse, ShardLoad,
     health::{ShardHealth, TURNED_AWAY, is_clock_wrong, is_date_wrong, survey},
 };
 use tallyport_net::names;
@@ -55,10 +55,10 @@ enum State {
 }
 
 impl State {
-    fn of(status: Option<&Status>) -> Self {
+    fn of(shard: &ShardHealth, status: Option<&Status>) -> Self {
         status.map_or(
             Self::Silent,
-            |status| if status.voting { Self::Voting } else { Self::CatchingUp },
+            |it| if shard.votes(it) { Self::Voting } else { Self::CatchingUp },
         )
     }
 
@@ -77,9 +77,13 @@ pub async fn run(args: Args) -> Result<Answer> {
     // A slow name must not use up the time in which a replica has to answer.
     let has_names = timeout(session.timeout, resolve_names(&session)).await.is_ok();
     let stand_in = session.only.or_else(|| session.folder.stand_in_for_auditor());
-    let client = match stand_in {
-        Some(cooperative) => session.connect_as(cooperative)?,
-        None => session.connect_as_auditor()?,
+    let client = match (session.folder.replaced_credentials(stand_in), stand_in) {
+        // It is enough to tell whether the network is down.
+        (Some(old), _) => {
+            Client::connect_unlisted(session.network().clone(), old, Config::default())
+        }
+        (None, Some(cooperative)) => session.connect_as(cooperative)?,
+        (None, None) => session.connect_as_auditor()?,
     };
     let network = session.network();
     let is_late = || !has_names || session.deadline.left() == Some(Duration::ZERO);
@@ -91,9 +95,14 @@ pub async fn run(args: Args) -> Result<Answer> {
         pulse
     };
     let hear = async || (survey(&client).await, !is_late());
-    let ((mut shards, has_heard_all), pulses) =
-        join(hear(), join_all(network.shards().map(pulse))).await;
-    let network = session.network();
+    let (network, (mut shards, has_heard_all), pulses) = loop {
+        let (heard, pulses) = join(hear(), join_all(network.shards().map(pulse))).await;
+        // The answers may have told of another shard.
+        let network = network.latest();
+        if [heard.0.len(), pulses.len()] == [network.shards().len(); 2] {
+            break (network, heard, pulses);
+        }
+    };
     // A shard that follows an amendment is a few blocks behind the first.
     let trailing = zip(&shards, &pulses)
         .filter(|(it, pulse)| pulse.is_some() && stuck_in(network, it).is_some());
@@ -101,6 +110,7 @@ pub async fn run(args: Args) -> Result<Answer> {
     if !trailing.is_empty() {
         join_all(trailing.into_iter().map(async |it| (pulse(it).await, pulse(it).await))).await;
         shards = session.deadline.unless_passed(survey(&client)).await.unwrap_or(shards);
+        shards.truncate(pulses.len());
     }
 
     let is_unknown = |it @ (shard, _): (&ShardHealth, &Option<Pulse>)| {
@@ -216,7 +226,7 @@ fn row(
     (shard, pulse): (&ShardHealth, &Option<Pulse>),
     is_unknown: bool,
 ) -> [String; 4] {
-    let marks = shard.replicas.iter().map(|(_, status)| State::of(status.as_ref()).mark());
+    let marks = shard.replicas.iter().map(|(_, status)| State::of(shard, status.as_ref()).mark());
     let remark = match shard.voting().checked_sub(QUORUM) {
         _ if is_unknown && shard.may_be_out_of_room() && shard.fork().is_none() => {
             style("may be stalled: at most two have room for history".to_owned()).yellow()
@@ -296,7 +306,7 @@ fn to_json(
         let status = status.as_ref();
         json!({
             "replica": id,
-            "state": State::of(status),
+            "state": State::of(shard, status),
             "height": status.and_then(|status| Some(status.tip.as_ref()?.header.height)),
             "program": status.map(|status| &status.program),
             "view": status.map(|status| status.view),

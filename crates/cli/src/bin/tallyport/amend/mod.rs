@@ -46,7 +46,7 @@ use tallyport_protocol::{
 use self::{changes::Wish, formats::Readiness, shards::Round};
 use crate::{
     answer::{Answer, Verdict, keyword, warn},
-    layout::quoted,
+    layout::{program, quoted},
     session::{self, Session},
 };
 
@@ -135,7 +135,7 @@ pub async fn run(Args { session, propose, command }: Args) -> Result<Answer> {
     );
     let is_motion = matches!(command, Command::Change(_) | Command::GiveUp { .. });
     ensure!(is_motion || propose.is_none(), "--propose goes only with a change, or with give-up");
-    let open = || Session::open(&session);
+    let (open, offline) = (|| Session::open(&session), || Session::offline(&session));
     match (command, propose) {
         (Command::Change(wish), Some(file)) => propose_change(&open()?, &wish, &file).await,
         (Command::Change(Wish::Move(args)), None) => moves::run(&open()?, &args).await,
@@ -145,11 +145,11 @@ pub async fn run(Args { session, propose, command }: Args) -> Result<Answer> {
         (Command::Plan(args), _) => plan::run(&open()?, &args).await,
         (Command::Rekey(args), _) => rekey::run(&open()?, args).await,
         (Command::ReplaceReplica { seats }, _) => seats::replace(&open()?, seats).await,
-        (Command::NewReplica { seat }, _) => seats::new_replica(&open()?, seat),
+        (Command::NewReplica { seat }, _) => seats::new_replica(&offline()?, seat),
         (Command::GiveUp { without }, file) => give_up(&open()?, &without, file.as_deref()).await,
-        (Command::Show { file: Some(file) }, _) => show(&open()?, &file),
+        (Command::Show { file: Some(file) }, _) => show(&offline()?, &file),
         (Command::Show { file: None }, _) => list(&open()?),
-        (Command::Sign { file, key }, _) => sign(&open()?, &file, key.as_deref()),
+        (Command::Sign { file, key }, _) => sign(&offline()?, &file, key.as_deref()),
         (Command::Submit { files, readiness }, _) => submit(&open()?, &files, &readiness).await,
         (Command::Keygen { file }, _) => keygen(&file),
     }
@@ -203,10 +203,10 @@ fn draft(session: &Session, round: Round, changes: Vec<Change>) -> Result<Propos
 
 fn proposed(session: &Session, proposal: &Proposal, file: &Path) -> Result<Answer> {
     proposal.write(file)?;
-    let [sign, submit] = ["amend sign", "amend submit"].map(|verb| session.command(verb));
-    let file = quoted(file);
+    let (program, file) = (program(), quoted(file));
     Ok(words::of_proposal("Proposed", proposal, session.network())?.paragraph(format!(
-        "Each signer runs\n  {sign} {file}\nand then anyone runs\n  {submit} {file}"
+        "Each signer runs this, with the --dir of its own folder:\n  {program} amend sign {file}\n\
+         Then a cooperative or the auditor runs this, with its own:\n  {program} amend submit {file}"
     )))
 }
 
@@ -231,8 +231,11 @@ async fn enact_wish(session: &Session, wish: &Wish) -> Result<Answer> {
     let round = round_for(session, wish).await?;
     signers_enough(session)?;
     let is_all_lost = matches!(wish, Wish::Resume(it) if it.names_every_shard(&session.folder));
-    if !round.is_heard && !is_all_lost {
-        return Ok(shards::silence(session));
+    if !is_all_lost {
+        if !round.is_heard {
+            return Ok(shards::silence(session));
+        }
+        shards::listed_key(session)?;
     }
     let mut changes = Vec::new();
     if !matches!(wish, Wish::Council { .. }) {
@@ -299,8 +302,8 @@ fn show(session: &Session, file: &Path) -> Result<Answer> {
 }
 
 fn list(session: &Session) -> Result<Answer> {
-    if !session.folder.follow()? {
-        warn("no replica answered, so there may be later amendments");
+    if !session.is_current()? {
+        warn("too few replicas answered, so there may be later amendments");
     }
     settle(session)?;
     let signers = Signer::at_hand(&session.folder);

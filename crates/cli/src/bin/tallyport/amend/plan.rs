@@ -39,7 +39,6 @@ pub struct Args {
 
 pub async fn run(session: &Session, args: &Args) -> Result<Answer> {
     let client = session.connect_as_auditor()?;
-    session.folder.follow()?;
     let network = session.network().latest().clone();
     let present = network.shards().len();
     let allowed = present..=present + usize::from(MOST_ADDED);

@@ -13,12 +13,13 @@ use tallyport::{council::NextKey, folder::news};
 use tallyport_client::{Client, Credentials};
 use tallyport_net::unix_ms;
 use tallyport_protocol::{
-    CooperativeId, FAULTS, PublicKey, QUORUM, Rekey, SecretKey, ShardId, decode, encode,
+    CooperativeId, FAULTS, PublicKey, Rekey, SecretKey, ShardId, decode, encode,
 };
 use tokio::time::{sleep, timeout};
 
 use crate::{
     answer::{Answer, Verdict, keyword},
+    refusal,
     session::Session,
 };
 
@@ -55,7 +56,7 @@ pub async fn run(session: &Session, args: Args) -> Result<Answer> {
         let consent = hex::encode(encode(&sign(key)?));
         return Ok(Answer::new(Verdict::Success, consent.clone(), json!({ "consent": consent })));
     }
-    folder.follow()?;
+    session.is_current()?;
     let home = folder.home_of(id).with_context(|| format!("there is no cooperative {id}"))?;
     let _alone = NextKey::lock(folder, id)?;
     let (next, consent) = if let Some(given) = args.consent {
@@ -96,6 +97,7 @@ pub async fn run(session: &Session, args: Args) -> Result<Answer> {
     };
     session.network().learn_rekeys(std::slice::from_ref(&rekey)).context(REFUSED)?;
     folder.save_amendments()?;
+    refusal::has_submitted(format!("a new key of cooperative {id}"));
 
     let client = connect()?;
     if timeout(session.timeout, in_force(&client, home, &rekey)).await.is_err() {
@@ -108,7 +110,10 @@ pub async fn run(session: &Session, args: Args) -> Result<Answer> {
     let place = next.install()?;
     let (word, place) = (keyword(Verdict::Success, "Replaced"), place.display());
     let text = format!(
-        "{word}  the signing key of cooperative {id}. Nothing that the old one has signed can start.\nCopy {place} to the cooperative's other gateways."
+        "{word}  the signing key of cooperative {id}. Nothing that the old one has signed can start.\n\n\
+         The old tokens still pay, at every gateway and console that has the new key. If a folder was stolen,\n\
+         stop each of them now, delete its *.token files in gateways/{id} or console, and start it again.\n\
+         Only then copy {place} to the cooperative's other gateways, and have any cap lifted."
     );
     let fields = json!({ "cooperative": id.0, "key": key, "key_number": rekey.number });
     Ok(Answer::new(Verdict::Success, text, fields))
@@ -118,7 +123,7 @@ const REFUSED: &str = "the change of key is refused";
 
 /// Whether a quorum of the shard runs, and no correct replica need be among those that take this rekey and have no rival of it.
 async fn is_beaten(client: &Client, session: &Session, home: ShardId, rekey: &Rekey) -> bool {
-    if news::ask_shard(session.network(), home, &[]).await.answers < QUORUM {
+    if !news::ask_shard(session.network(), home).await.is_current {
         return false;
     }
     let place = |it: &Rekey| (it.cooperative, it.listed, it.number);

@@ -9,15 +9,21 @@ use futures::{
     stream::FuturesUnordered,
 };
 use serde_json::json;
-use tallyport::council::{Fences, Proposal, Proposed};
-use tallyport_client::Client;
-use tallyport_protocol::{CertifiedBooks, Network, QUORUM, ReplicaId, ShardId, Step, term};
+use tallyport::{
+    council::{Fences, Proposal, Proposed},
+    folder::news,
+};
+use tallyport_client::{Client, Credentials};
+use tallyport_protocol::{
+    CertifiedBooks, FAULTS, LiveNetwork, Network, QUORUM, ReplicaId, ShardId, Step, term,
+};
 use tokio::time::{sleep, timeout};
 
 use super::{settle, words};
 use crate::{
     answer::{Answer, Verdict, keyword, warn},
     layout::quoted,
+    refusal,
     session::Session,
 };
 
@@ -40,14 +46,14 @@ impl Round {
     pub async fn ask(session: &Session) -> Result<Self> {
         let is_heard = session.folder.follow()?;
         settle(session)?;
-        let mut keys = session.folder.each_key_at_hand();
-        let key = keys.find(|it| is_heard && it.check(session.network()).is_ok());
-        let (is_heard, mut tips) = (key.is_some(), Vec::new());
-        if let Some(key) = key {
-            tips = running_tips(&session.connect(key)?, session.network()).await;
-        } else {
-            warn("no replica answered, so the folder may lack the latest amendments");
-        }
+        let tips = match listed_key(session) {
+            _ if !is_heard => {
+                warn("no replica answered, so the folder may lack the latest amendments");
+                Vec::new()
+            }
+            Ok(key) => running_tips(&session.connect(key)?, session.network()).await,
+            Err(_) => public_fences(session.network()).await,
+        };
         let fences = keep_fences(session, tips);
         let last = fences.last_round();
         let unfinished = last.map(|it| fences.unproved(it)).unwrap_or_default();
@@ -62,10 +68,27 @@ fn keep_fences(session: &Session, tips: Vec<CertifiedBooks>) -> Fences {
     fences
 }
 
-/// A client with any of the folder's keys that the network lists.
-pub fn connect(session: &Session) -> Result<Client> {
+/// The fences that the shards show to a folder without any key that opens a link, such as a member's.
+async fn public_fences(network: &LiveNetwork) -> Vec<CertifiedBooks> {
+    let running = network.shards().filter(|&it| !network.is_halted(it));
+    let heard = join_all(running.map(|it| news::ask_shard(network, it))).await;
+    if heard.iter().all(|it| it.summaries <= FAULTS) {
+        warn(
+            "the replicas did not say whether a round has been given up. If one has, propose from a cooperative's folder or the auditor's",
+        );
+    }
+    heard.into_iter().flat_map(|it| it.fences).collect()
+}
+
+/// Any of the folder's keys that the network lists.
+pub fn listed_key(session: &Session) -> Result<Credentials> {
     let key = session.folder.each_key_at_hand().find(|it| it.check(session.network()).is_ok());
-    session.connect(key.context("asking the shards needs a cooperative's key or the auditor's")?)
+    key.context("asking the shards needs a cooperative's key or the auditor's")
+}
+
+/// A client with that key.
+pub fn connect(session: &Session) -> Result<Client> {
+    session.connect(listed_key(session)?)
 }
 
 /// Waits until each of these seats' shards has a final block of its latest term.
@@ -136,6 +159,7 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
     if after.epoch() > before.epoch() && after.has_just_resumed_all() {
         session.folder.live_network().adopt(&after);
         session.folder.save_amendments()?;
+        refusal::has_submitted(format!("amendment {}", after.epoch()));
         settle(session)?;
         let (manifest, epoch) = (session.folder.manifest_path(), session.network().epoch());
         return Ok(words::of_enacted(Verdict::Success, "Amended", &after, epoch).paragraph(
@@ -198,6 +222,8 @@ pub async fn submit(session: &Session, proposal: &Proposal, files: &[PathBuf]) -
         );
         return Ok(Answer::error(Verdict::Unknown, doubt));
     }
+    let what = if fence.is_some() { "a give-up of amendment" } else { "amendment" };
+    refusal::has_submitted(format!("{what} {}", before.epoch() + 1));
     let waits = needed
         .into_iter()
         .map(async |it| timeout(session.timeout, insist(it)).await.map_err(|_| it));

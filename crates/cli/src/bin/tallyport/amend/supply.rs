@@ -14,7 +14,7 @@ use crate::{
     answer::{Answer, Verdict, keyword},
     ending,
     layout::date,
-    request::{TypedLeg, parse_leg, send_typed},
+    request::{Extras, TypedLeg, parse_leg, send_typed},
     session::{self, Session},
 };
 
@@ -58,7 +58,10 @@ pub async fn run(session: session::Args, args: Args, of: fn(Leg) -> Transfer) ->
             let action = Action::Transfer(read(session.network())?);
             sign(&session, &key.request(action.first_account()?.cooperative, action))
         }
-        _ => send_typed(ending::Args { receipt, session }, key.map(Key::Dated), given, read).await,
+        _ => {
+            let extras = Extras { consent: given, names: None };
+            send_typed(ending::Args { receipt, session }, key.map(Key::Dated), extras, read).await
+        }
     }
 }
 

@@ -8,7 +8,7 @@
 //! Every shard's state is read before any row, since the period ends where the slowest shard's
 //! history does. Those states also give the [closing balances](super::closing).
 
-use std::{future::ready, path::PathBuf, pin::pin};
+use std::{collections::BTreeSet, future::ready, path::PathBuf, pin::pin};
 
 use anyhow::{Context, Result, ensure};
 use futures::StreamExt;
@@ -82,16 +82,12 @@ pub async fn run(args: Args) -> Result<Answer> {
     let only = args.cooperative.map(CooperativeId);
     if let Some(id) = only {
         source.follow().await?;
-        let home = source.session.folder.home_of(id);
-        let home = home.with_context(|| format!("there is no cooperative {id}"))?;
-        let homes =
-            Vec::from_iter(source.session.network().former_homes(id).into_iter().chain([home]));
-        source.archives.retain(|archive| homes.contains(&archive.shard()));
-        let dir = source.session.folder.path().display();
-        for home in homes {
-            let is_at_hand = source.archives.iter().any(|archive| archive.shard() == home);
-            ensure!(is_at_hand, "{dir} has no replica of shard {home}: give --archive");
-        }
+        source
+            .session
+            .folder
+            .home_of(id)
+            .with_context(|| format!("there is no cooperative {id}"))?;
+        source.keep_only(&homes(source.session.network(), id))?;
     }
     let out = Destination::open(&args.out, source.session.network().exponent())?;
     let answer = if args.balances_only {
@@ -101,6 +97,21 @@ pub async fn run(args: Args) -> Result<Answer> {
     };
     Ok(answer
         .map_or_else(|refusal| refusal, |it| if only.is_some() { it } else { source.qualify(it) }))
+}
+
+/// The shards that a cooperative has lived on.
+fn homes(network: &Network, id: CooperativeId) -> BTreeSet<ShardId> {
+    network.shards().filter(|&shard| network.has_lived_on(shard, id)).collect()
+}
+
+/// The states that have been read may tell of a move that nobody had heard of.
+fn check_homes(source: &Source, only: Option<CooperativeId>) -> Option<Answer> {
+    let (id, lacking) = (only?, source.lacking());
+    let home = homes(source.session.network(), id).into_iter().find(|it| lacking.contains(it))?;
+    Some(Answer::error(
+        Verdict::Unknown,
+        format!("cooperative {id} has moved to shard {home}, so nothing was written. Run it again"),
+    ))
 }
 
 /// What was exported, or else why no file was written.
@@ -124,6 +135,9 @@ async fn balances(
             return Ok(unknown(source.without_anchor(archive.shard())));
         };
         closing.add(&ledger)?;
+    }
+    if let Some(refusal) = check_homes(source, only) {
+        return Ok(Err(refusal));
     }
     let headline = format!("{}  to {}.", keyword(Verdict::Success, "Exported"), out.display());
     let shards = Vec::from_iter(source.archives.iter().map(Archive::shard));
@@ -203,6 +217,9 @@ async fn period(
         extent.first_segments.insert(shard, oldest);
         catalogs.push((archive, ledger.catalog().clone(), oldest, due_below));
         closing.iter_mut().try_for_each(|closing| closing.add(&ledger))?;
+    }
+    if let Some(refusal) = check_homes(source, only) {
+        return Ok(Err(refusal));
     }
     if start_ms.is_none() && args.until.is_some_and(|until_ms| until_ms <= whole_from_ms) {
         let why = format!(

@@ -27,9 +27,7 @@ use serde_json::json;
 use tallyport::folder::news;
 use tallyport_archive::{Archive, ArchiveError, StoreFailure, history::prune_unended};
 use tallyport_ledger::Ledger;
-use tallyport_protocol::{
-    MAX_RESERVATION_S, QUORUM, RETURN_WINDOW_DAYS, ShardId, catalog::Summary,
-};
+use tallyport_protocol::{MAX_RESERVATION_S, RETURN_WINDOW_DAYS, ShardId, catalog::Summary};
 use tokio::time::{Instant, sleep};
 
 use super::{
@@ -146,9 +144,7 @@ async fn hear_every_shard(Source { session, .. }: &Source) -> Result<(), Answer>
             sleep(ASKING_PAUSE).await;
         }
         asked_in = epoch;
-        let ask = async |shard| {
-            (shard, news::ask_shard(session.network(), shard, &[]).await.answers >= QUORUM)
-        };
+        let ask = async |shard| (shard, news::ask_shard(session.network(), shard).await.is_current);
         let mut answers =
             pin!(stream::iter(unheard).map(ask).buffer_unordered(SHARDS_ASKED_AT_ONCE));
         while let Some((shard, is_heard)) = answers.next().await {

@@ -1,8 +1,8 @@
 //! Which store to read, and the certified state that its segments are held to.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use anyhow::{Result, anyhow, ensure};
+use anyhow::{Result, anyhow, bail, ensure};
 use futures::future::join_all;
 use serde_json::json;
 use tallyport::archive::location_of;
@@ -53,6 +53,8 @@ pub struct Source {
     pub archives: Vec<Archive>,
     /// Whether the caller has named those shards.
     pub is_chosen: bool,
+    /// Whether it reads every shard, and not only those of the flags or of the folder's replicas.
+    is_whole: bool,
     is_live: bool,
     running: OnceCell<Running>,
 }
@@ -78,7 +80,8 @@ impl Source {
             shards.extend(session.folder.held().iter().map(|replica| replica.shard));
             shards.dedup();
         }
-        if shards.is_empty() {
+        let is_whole = shards.is_empty();
+        if is_whole {
             shards.extend(session.network().shards());
         }
         let archive =
@@ -88,6 +91,7 @@ impl Source {
             session,
             archives,
             is_chosen: !args.shard.is_empty(),
+            is_whole,
             is_live: args.live,
             running: OnceCell::new(),
         })
@@ -99,6 +103,20 @@ impl Source {
         for shard in network.shards() {
             Archive::new(store.clone(), network.clone(), shard).follow(&mut rand::rng()).await?;
         }
+        Ok(())
+    }
+
+    /// Reads just these shards from now on. The store may have told of some since it was opened.
+    pub fn keep_only(&mut self, shards: &BTreeSet<ShardId>) -> Result<()> {
+        let lacking = self.lacking().into_iter().find(|it| shards.contains(it) && !self.is_whole);
+        if let Some(shard) = lacking {
+            ensure!(!self.is_chosen, "shard {shard} is needed too, and --shard leaves it out");
+            let dir = self.session.folder.path().display();
+            bail!("{dir} has no replica of shard {shard}: give --archive");
+        }
+        let (store, network) = (self.archives[0].store().clone(), self.session.network());
+        let archive = |&shard| Archive::new(store.clone(), network.clone(), shard);
+        self.archives = shards.iter().map(archive).collect();
         Ok(())
     }
 
