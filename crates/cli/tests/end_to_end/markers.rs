@@ -4,6 +4,7 @@ use std::{
     fs::{self, File},
     os::unix::fs::PermissionsExt,
     path::PathBuf,
+    thread,
     time::{Duration, SystemTime},
 };
 
@@ -72,9 +73,18 @@ fn markers_are_private_and_those_of_deleted_networks_are_removed() {
     let user = rustix::process::geteuid().as_raw();
     let markers = PathBuf::from(format!("/dev/shm/tallyport-{user}"));
     assert_eq!(markers.metadata().unwrap().permissions().mode() & 0o777, 0o700);
+
+    // A copy of a marker is one that no process has open. Its date is far ahead, which must not keep it.
+    let pid = scratch.shell("cut -d ' ' -f 1 tallyport-dev/replicas/0-5/pid").exits(0).stdout;
+    let files = fs::read_dir(format!("/proc/{}/fd", pid.trim())).unwrap().flatten();
+    let marker = files.flat_map(|it| fs::read_link(it.path())).find(|it| it.starts_with(&markers));
     let leftover = markers.join(format!("leftover-{}", scratch.port()));
-    let long_ago = SystemTime::now() - Duration::from_secs(60);
-    File::create(&leftover).unwrap().set_modified(long_ago).unwrap();
-    scratch.replicas().restart(replica("0-5")).unwrap();
-    eventually("it is gone", || !leftover.exists());
+    fs::copy(marker.unwrap(), &leftover).unwrap();
+    let next_year = SystemTime::now() + Duration::from_secs(365 * 86_400);
+    File::open(&leftover).unwrap().set_modified(next_year).unwrap();
+    eventually("it is gone", || {
+        scratch.replicas().restart(replica("0-5")).unwrap();
+        thread::sleep(Duration::from_secs(3));
+        !leftover.exists()
+    });
 }

@@ -15,15 +15,19 @@
 //! Votes belong to a key, whichever user runs it. So a marker with an owner has a second name, in a folder that other
 //! users can enter but not list. That name is made from the secret key, so only who has the key can read the marker or
 //! offer one. A start takes over the latest that any user has.
+//!
+//! The file ends with a [`Stamp`], which alone says how old it is. A wrong date must not take away what finds out an old disk.
 
 use std::{
     fs::{self, DirBuilder, File, Permissions},
     io,
     os::unix::fs::{DirBuilderExt, FileExt, MetadataExt, OpenOptionsExt, PermissionsExt},
     path::{Path, PathBuf},
+    sync::LazyLock,
     time::{Duration, UNIX_EPOCH},
 };
 
+use borsh::{BorshDeserializeBounded, BorshSerialize};
 use rustix::{
     fs::{Mode, OFlags, fstat, openat},
     process::geteuid,
@@ -56,6 +60,52 @@ const TMPFS: u64 = 0x0102_1994;
 
 /// One page, which a kill cannot tear. It is written whole at the start, so no later write needs more memory.
 const FILE_BYTES: usize = 4_096;
+
+/// A reading of the machine's uptime.
+#[derive(Clone, Copy, BorshSerialize, BorshDeserializeBounded)]
+struct Stamp {
+    /// Names the offsets that the reader's namespace adds to the clocks.
+    clocks: Digest,
+    uptime_s: u64,
+}
+
+impl Stamp {
+    fn now() -> Self {
+        static CLOCKS: LazyLock<Digest> = LazyLock::new(|| {
+            CONTENTS.hash(&fs::read("/proc/self/timens_offsets").unwrap_or_default())
+        });
+        Self { clocks: *CLOCKS, uptime_s: uptime().as_secs() }
+    }
+}
+
+/// What a marker's file holds.
+#[derive(BorshSerialize)]
+struct Page {
+    checksum: Digest,
+    contents: Vec<u8>,
+    owner: Option<Digest>,
+    /// When it was last written. Earlier releases did not say.
+    written: Option<Stamp>,
+}
+
+impl Page {
+    fn read(file: &File) -> Option<Self> {
+        let mut page = [0; FILE_BYTES];
+        file.read_exact_at(&mut page, 0).ok()?;
+        let rest = &mut &page[..];
+        let (checksum, contents) = decode_first(rest).ok()?;
+        let owner = decode_first(rest).unwrap_or(None);
+        Some(Self { checksum, contents, owner, written: decode_first(rest).unwrap_or(None) })
+    }
+
+    /// Whether it is known to be too old to be of use.
+    fn has_expired(&self, now: Stamp) -> bool {
+        let life = if self.owner.is_some() { KEPT } else { LIFETIME };
+        self.written.is_some_and(|then| {
+            then.clocks == now.clocks && now.uptime_s.saturating_sub(then.uptime_s) > life.as_secs()
+        })
+    }
+}
 
 pub(super) struct MarkerFile {
     path: PathBuf,
@@ -96,7 +146,7 @@ impl MarkerFile {
             let mut options = File::options();
             let file = options.read(true).write(true).create(true).mode(0o600).open(&path)?;
             file.try_lock_shared()?;
-            _ = remove_leftovers(&markers);
+            _ = remove_leftovers(&markers, Stamp::now());
             let owner = folder.join(LINEAGE).exists().then(|| NAME.hash(key));
             let shared = markers.with_extension(SHARED);
             let shared = shared.join(name_in(&shared));
@@ -107,10 +157,12 @@ impl MarkerFile {
         announce()?;
         let resealed = opened.and_then(|opened| {
             let marker = Self { seal: seal(folder)?, ..opened };
-            let void =
-                || Some(encode(&(Digest::default(), later.or_else(|| marker.read_for_any_disk())?, marker.owner)));
-            let mut page =
-                found.map(|bytes| marker.sealed(&bytes)).or_else(void).unwrap_or_default();
+            let void = || {
+                let contents = later.or_else(|| marker.read_for_any_disk());
+                let owner = contents.as_ref().and(marker.owner);
+                page(Digest::default(), contents.unwrap_or_default(), owner)
+            };
+            let mut page = found.map_or_else(void, |bytes| marker.sealed(&bytes));
             page.resize(FILE_BYTES, 0);
             marker.file.write_all_at(&page, 0)?;
             if marker.owner.is_some()
@@ -129,7 +181,7 @@ impl MarkerFile {
         let folder = self.shared.parent().expect("it was joined to one");
         own_folder(folder, 0o011)?;
         fs::set_permissions(folder, Permissions::from_mode(0o711))?;
-        _ = remove_leftovers(folder);
+        _ = remove_leftovers(folder, Stamp::now());
         self.file.set_permissions(Permissions::from_mode(0o644))?;
         let own = self.file.metadata()?.ino();
         if fs::metadata(&self.shared).is_ok_and(|it| it.ino() == own) {
@@ -148,8 +200,8 @@ impl MarkerFile {
             let folder = rustix::fs::open(&path, flags | OFlags::PATH, Mode::empty()).ok()?;
             (fstat(&folder).ok()?.st_dev == memory).then_some(())?;
             let file = File::from(openat(folder, name_in(&path), flags, Mode::empty()).ok()?);
-            let (_, bytes, its_owner) = parse(&file)?;
-            (its_owner? == owner && age(file.metadata()) <= KEPT).then_some(bytes)
+            let page = Page::read(&file)?;
+            (page.owner? == owner && !page.has_expired(Stamp::now())).then_some(page.contents)
         };
         let folders = fs::read_dir(MEMORY).ok()?.flatten().map(|it| it.path());
         let is_anothers = |it: &PathBuf| {
@@ -162,32 +214,31 @@ impl MarkerFile {
     }
 
     fn sealed(&self, bytes: &[u8]) -> Vec<u8> {
-        encode(&(CONTENTS.hash(&(self.seal, bytes)), bytes, self.owner))
+        page(CONTENTS.hash(&(self.seal, bytes)), bytes.to_vec(), self.owner)
     }
 }
 
-/// A marker's checksum, its contents and any owner.
-fn parse(file: &File) -> Option<(Digest, Vec<u8>, Option<Digest>)> {
-    let mut page = [0; FILE_BYTES];
-    file.read_exact_at(&mut page, 0).ok()?;
-    let rest = &mut &page[..];
-    let (checksum, bytes) = decode_first(rest).ok()?;
-    Some((checksum, bytes, decode_first(rest).unwrap_or(None)))
+fn page(checksum: Digest, contents: Vec<u8>, owner: Option<Digest>) -> Vec<u8> {
+    encode(&Page { checksum, contents, owner, written: Some(Stamp::now()) })
+}
+
+fn uptime() -> Duration {
+    clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
 }
 
 impl MarkerStore for MarkerFile {
     fn uptime(&self) -> Duration {
-        clock_gettime(ClockId::Boottime).try_into().unwrap_or_default()
+        uptime()
     }
 
     fn read(&self) -> Option<Vec<u8>> {
-        let (checksum, bytes, _) = parse(&self.file)?;
-        (CONTENTS.hash(&(self.seal, &bytes)) == checksum).then_some(bytes)
+        let Page { checksum, contents, .. } = Page::read(&self.file)?;
+        (CONTENTS.hash(&(self.seal, &contents)) == checksum).then_some(contents)
     }
 
     fn read_for_any_disk(&self) -> Option<Vec<u8>> {
-        let (_, bytes, owner) = parse(&self.file)?;
-        (owner? == self.owner?).then_some(bytes)
+        let Page { owner, contents, .. } = Page::read(&self.file)?;
+        (owner? == self.owner?).then_some(contents)
     }
 
     fn write(&self, bytes: &[u8]) -> io::Result<()> {
@@ -230,18 +281,11 @@ fn seal(folder: &Path) -> io::Result<Digest> {
     )))
 }
 
-#[expect(clippy::disallowed_methods, reason = "a file's age is by the system's date")]
-fn age(file: io::Result<fs::Metadata>) -> Duration {
-    file.and_then(|it| it.modified()).ok().and_then(|it| it.elapsed().ok()).unwrap_or_default()
-}
-
 /// Removes the markers that have expired and that no process has open, such as those of deleted networks.
-fn remove_leftovers(markers: &Path) -> io::Result<()> {
+fn remove_leftovers(markers: &Path, now: Stamp) -> io::Result<()> {
     for entry in fs::read_dir(markers)?.flatten() {
-        let age = age(entry.metadata());
-        if age > LIFETIME
-            && let Ok(file) = File::open(entry.path())
-            && (age > KEPT || !matches!(parse(&file), Some((.., Some(_)))))
+        if let Ok(file) = File::open(entry.path())
+            && Page::read(&file).is_some_and(|page| page.has_expired(now))
             && file.try_lock().is_ok()
         {
             _ = fs::remove_file(entry.path());
@@ -297,6 +341,40 @@ mod tests {
     }
 
     #[test]
+    fn only_the_uptime_says_when_a_marker_has_expired() {
+        let rng = &mut StdRng::seed_from_u64(70);
+        let network = network(rng);
+        let (key, other) = (SecretKey::generate(rng), SecretKey::generate(rng));
+        let (folder, markers) =
+            (tempfile::tempdir().unwrap(), tempfile::tempdir_in(MEMORY).unwrap());
+        fs::create_dir(folder.path().join("data")).unwrap();
+        fs::write(folder.path().join("pid"), "").unwrap();
+        let open = |key| {
+            let markers = Ok(markers.path().into());
+            MarkerFile::open_in(markers, folder.path(), &network, key, || Ok(())).unwrap().unwrap()
+        };
+        for life in [LIFETIME, KEPT] {
+            let marker = open(&key);
+            marker.write(b"votes").unwrap();
+            marker.file.set_modified(UNIX_EPOCH).unwrap();
+            let (path, written) = (marker.path.clone(), Page::read(&marker.file).unwrap().written);
+            let after =
+                |seconds| Stamp { uptime_s: written.unwrap().uptime_s + seconds, ..Stamp::now() };
+            let outlasts = |now| remove_leftovers(markers.path(), now).is_ok() && path.exists();
+            let too_late = after(life.as_secs() + 1);
+            assert!(outlasts(too_late), "it is in use");
+            drop(marker);
+            open(&other);
+            assert!(path.exists(), "a start has gone by the date");
+            assert!(outlasts(after(life.as_secs())));
+            assert!(outlasts(Stamp { clocks: Digest::default(), ..too_late }));
+            assert!(!outlasts(too_late));
+            fs::write(folder.path().join(LINEAGE), "").unwrap();
+        }
+        fs::remove_dir_all(markers.path().with_extension(SHARED)).unwrap();
+    }
+
+    #[test]
     fn a_deployed_replicas_marker_outlasts_a_change_of_disk_but_no_longer_vouches() {
         let rng = &mut StdRng::seed_from_u64(std::process::id().into());
         let network = network(rng);
@@ -311,8 +389,10 @@ mod tests {
         for (aside, kept) in [("of dev", None), ("deployed", Some(b"votes".to_vec()))] {
             let marker = open(&key);
             marker.write(b"votes").unwrap();
-            let written = marker.file.metadata().unwrap().modified().unwrap();
-            marker.file.set_modified(written - LIFETIME * 2).unwrap();
+            let mut page = Page::read(&marker.file).unwrap();
+            let written = page.written.as_mut().unwrap();
+            written.uptime_s = written.uptime_s.saturating_sub(2 * LIFETIME.as_secs());
+            marker.file.write_all_at(&encode(&page), 0).unwrap();
             drop(marker);
             fs::rename(path("data"), path(aside)).unwrap();
             fs::create_dir(path("data")).unwrap();
