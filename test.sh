@@ -2,7 +2,7 @@
 # Checks format and lints, and runs the tests. Installs what it needs.
 #
 #   ./test.sh           everything but the longest model checks, and the sweep of the runbook's steps
-#   ./test.sh --long    only those
+#   ./test.sh --long    only those, and the property tests with a fresh seed
 #   ./test.sh --quick   for a merge: the lints, and the tests that start no real network
 #
 # .config/nextest.toml says which Rust tests run together.
@@ -104,7 +104,15 @@ nextest() {
   grep -o 'KNOWN ISSUE.*' "target/nextest/$1/junit.xml" | cut -d '<' -f 1 || true
 }
 
-pytest_in() { cd "$1" && pytest --quiet; }
+# Runs the property tests on cases that no earlier run has had.
+fresh_properties() {
+  local names seed=$SRANDOM
+  names=$(find crates -name '*.rs' -exec sed -sn '/^ *proptest! {/,/^}/ s/^ *fn \(\w*\)(.*/\1/p' {} +)
+  echo "PROPTEST_RNG_SEED=$seed"
+  PROPTEST_RNG_SEED=$seed cargo nextest run --workspace --locked $names
+}
+
+pytest_in() { cd "$1" && pytest --quiet "${@:2}"; }
 
 # On a small machine, what is meant to run side by side takes turns.
 beside() { if (($(nproc) >= 16)); then "$@" & else "$@"; fi; }
@@ -114,6 +122,7 @@ step build cargo test --workspace --locked --no-run &
 if [[ $* == --long ]]; then
   wait && stop_if_failed
   step long nextest long
+  step fresh-properties fresh_properties
   stop_if_failed
   exit
 fi
@@ -133,13 +142,14 @@ wait
 
 # A replica that gets no core makes its clients refuse transfers, so real networks start only now.
 beside step outside-check env TALLYPORT_BIN=target/debug testing/outside-check/run --quick
-beside step python-client pytest_in clients/python
+beside step python-client pytest_in clients/python -m "not alone"
 beside step generated-clients pytest_in clients/generated
 step networks nextest networks
 step console pytest --quiet crates/console/tests
 wait
 
 step alone nextest alone
+step python-alone pytest_in clients/python -m alone
 
 ((EUID == 0)) || echo "NOT RUN: the tests in crates/net/tests/tcp/silence.rs, which need root." >&2
 stop_if_failed

@@ -36,7 +36,7 @@ def build_python(folder: Path, programs: Path) -> Command:
 
 def build_java(folder: Path, programs: Path) -> Command:
     libraries = ["dependency:build-classpath", "-Dmdep.outputFile=libraries"]
-    run(folder, "mvn", "--batch-mode", "--quiet", "compile", *libraries)
+    run(folder, "mvn", "--batch-mode", "--quiet", "--offline", "compile", *libraries)
     path = f"target/classes:{(folder / 'libraries').read_text()}"
     return ["java", "-cp", path, programs / "Pay.java"]
 

@@ -9,7 +9,6 @@ import subprocess
 import time
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack, contextmanager, suppress
-from functools import cache
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from itertools import count
 from pathlib import Path
@@ -28,6 +27,7 @@ PATIENCE_S = 120
 """Only a hang takes this long."""
 
 _members = count(100)
+_keys: dict[str, str] = {}
 
 
 def fresh(cooperative: int) -> str:
@@ -67,10 +67,9 @@ def start(folder: Path, arguments: str) -> subprocess.Popen[bytes]:
     return process
 
 
-@cache
 def key_of(name: str) -> str:
-    """The same key whenever it is given the same name."""
-    return new_key()
+    """The same key whenever it is given the same name, even by two threads at once."""
+    return _keys.setdefault(name, new_key())
 
 
 class Dev:

@@ -119,6 +119,7 @@ def test_a_burst_of_payments_is_answered(gateways: tuple[Client, Client]) -> Non
     assert OPENING - far.account("1:7").balance == paid > 0
 
 
+@pytest.mark.alone
 @pytest.mark.parametrize("in_format", [3])
 def test_no_payment_of_a_burst_needs_a_resend(gateways: tuple[Client, Client]) -> None:
     _, far = gateways
