@@ -3,16 +3,10 @@
 //! Only a listed one is taken off. Other letters may be a scale, as in `5 K€` or `5 MIO`, or a
 //! direction, as in `5 DR`.
 
-/// ISO 4217's codes of national currencies.
-const CODES: &str = "AED AFN ALL AMD ANG AOA ARS AUD AWG AZN BAM BBD BDT BGN BHD BIF BMD BND BOB BRL \
-    BSD BTN BWP BYN BZD CAD CDF CHF CLP CNY COP CRC CUP CVE CZK DJF DKK DOP DZD EGP ERN ETB EUR FJD \
-    FKP GBP GEL GHS GIP GMD GNF GTQ GYD HKD HNL HTG HUF IDR ILS INR IQD IRR ISK JMD JOD JPY KES KGS \
-    KHR KMF KPW KRW KWD KYD KZT LAK LBP LKR LRD LSL LYD MAD MDL MGA MKD MMK MNT MOP MRU MUR MVR MWK \
-    MXN MYR MZN NAD NGN NIO NOK NPR NZD OMR PAB PEN PGK PHP PKR PLN PYG QAR RON RSD RUB RWF SAR SBD \
-    SCR SDG SEK SGD SHP SLE SOS SRD SSP STN SVC SYP SZL THB TJS TMT TND TOP TRY TTD TWD TZS UAH UGX \
-    USD UYU UZS VES VND VUV WST XAF XCD XCG XOF XPF YER ZAR ZMW ZWG";
+use iso_currency::Currency;
 
-/// What countries write in place of a code, and the codes that it can stand for.
+/// What spreadsheets write in place of a code, and the codes that it can stand for. `iso_currency` has only one sign
+/// for each currency, and those include `K` and `M`.
 const SIGNS: &str = "€=EUR £=GBP,EGP,FKP,GIP,SHP,SSP,SYP,LBP ¥,￥=JPY,CNY 円=JPY 元=CNY,TWD ฿=THB ৳=BDT \
     $=USD,ARS,AUD,BBD,BMD,BND,BSD,BZD,CAD,CLP,COP,CUP,CVE,DOP,FJD,GYD,HKD,JMD,KYD,LRD,MXN,NAD,NZD,SBD,SGD,SRD,TTD,TWD,UYU,WST,XCD \
     A$,AU$=AUD C$=CAD,NIO CA$=CAD HK$=HKD MX$=MXN N$=NAD NT$=TWD NZ$=NZD R$=BRL RD$=DOP S$=SGD US$=USD \
@@ -43,34 +37,13 @@ fn trim(text: &str) -> &str {
 }
 
 fn is_currency(text: &str) -> bool {
-    codes_of_sign(text).is_some()
-        || (text.len() == 3 && !text.contains(' ') && CODES.contains(&text.to_ascii_uppercase()))
+    codes_of_sign(text).is_some() || of_code(text).is_some()
 }
 
-/// Whether text is a currency even with no amount beside it, as `HUF` and `£` are, and `Top` and `R` are not.
-pub fn stands_alone(text: &str) -> bool {
-    let is_code = text.len() == 3 && text.bytes().all(|it| it.is_ascii_uppercase());
-    let is_word = text.bytes().all(|it| it.is_ascii_alphabetic() || it == b'.');
-    (is_code || !is_word) && is_currency(text)
-}
-
-/// The currencies that a cell of a title names. Among other words in capitals, as in `ALL STAFF`, a code needs
-/// brackets, or `IN` or `CURRENCY` before it. So does one that looks like a word, as `Ft` and `usd` do,
-/// and it must then be in brackets or end the cell.
-pub fn named_in(title: &str) -> impl Iterator<Item = &str> {
-    let (is_prose, mut before) = (title.contains(char::is_lowercase), "");
-    let parts = title.split(|it: char| it.is_whitespace() || ",:;/='’".contains(it));
-    parts.filter(|it| !it.is_empty()).filter_map(move |part| {
-        let word = part.trim_matches(['(', ')', '[', ']', '.']);
-        let is_bare = part.bytes().all(|it| it.is_ascii_uppercase()) && part != title;
-        let is_announced = ["in", "currency"].iter().any(|it| before.eq_ignore_ascii_case(it));
-        before = word;
-        let is_set_off = part.starts_with(['(', '[']) && part.ends_with([')', ']']);
-        let is_plain = stands_alone(word) && (is_prose || !is_bare || is_announced);
-        let is_wordlike = (is_set_off || (is_announced && title.ends_with(part)))
-            && (is_currency(word) || is_currency(&format!("{word}.")));
-        (is_plain || is_wordlike).then_some(word)
-    })
+/// The currency that has this code of ISO 4217, in any case.
+pub fn of_code(text: &str) -> Option<Currency> {
+    let listed = (text.len() == 3).then(|| Currency::from_code(&text.to_ascii_uppercase()))?;
+    listed.filter(|it| !it.is_special())
 }
 
 /// Whether a sign or a code can stand for the currency that has `code`.
@@ -79,8 +52,12 @@ pub fn can_mean(text: &str, code: &str) -> bool {
     text.eq_ignore_ascii_case(code) || codes.is_some_and(|it| it.split(',').any(|it| it == code))
 }
 
+/// Each sign, and its codes between commas.
+pub fn signs() -> impl Iterator<Item = (&'static str, &'static str)> {
+    let entries = SIGNS.split(' ').filter_map(|entry| entry.split_once('='));
+    entries.flat_map(|(signs, codes)| signs.split(',').map(move |sign| (sign, codes)))
+}
+
 fn codes_of_sign(text: &str) -> Option<&'static str> {
-    let mut entries = SIGNS.split(' ').filter_map(|entry| entry.split_once('='));
-    let has_it = |signs: &str| signs.split(',').any(|sign| sign.eq_ignore_ascii_case(text));
-    entries.find(|(signs, _)| has_it(signs)).map(|(_, codes)| codes)
+    signs().find(|(sign, _)| sign.eq_ignore_ascii_case(text)).map(|(_, codes)| codes)
 }

@@ -7,7 +7,6 @@ use anyhow::{Result, bail, ensure};
 use super::{
     Checked, Fault, Layout, SAVE_AS_CSV,
     cells::{self, Broken, Cell, Line},
-    currency,
     faults::{Faults, SPELT_OUT, shown},
 };
 
@@ -20,9 +19,6 @@ const MAX_ROLES: usize = 64;
 /// The names of columns that say what kind of money a line is.
 const KINDS: [&str; 8] =
     ["sign", "direction", "debit credit", "credit debit", "dr cr", "cr dr", "d c", "c d"];
-
-/// What such a column says of a debit, and of a credit.
-const DIRECTIONS: [[&str; 3]; 2] = [["debit", "dbit", "dr"], ["credit", "crdt", "cr"]];
 
 /// What a column is for.
 #[derive(Clone, Copy)]
@@ -42,13 +38,11 @@ pub struct Heading {
     pub names: Vec<String>,
     /// The columns that are not ignored, by their places.
     pub roles: BTreeMap<usize, Role>,
-    /// The places of further columns that have mostly marks, such as `huf` or `D`.
-    marked: Vec<usize>,
 }
 
 impl Heading {
     /// The first line that names every required column, with any of the separators.
-    pub fn find(text: &str, layout: &Layout, ignored: &[String]) -> Result<Self> {
+    pub fn find(text: &str, layout: &Layout) -> Result<Self> {
         let mut lines = cells::lines(text);
         let told = lines.clone().next().and_then(|line| {
             line.text.trim_start_matches('"').strip_prefix("sep=")?.chars().next()
@@ -56,15 +50,12 @@ impl Heading {
         let mut nearest: Option<(u64, Vec<&str>)> = None;
         while let Some(line) = lines.next().filter(|it| it.number <= MAX_TITLE_LINES as u64) {
             for separator in told.into_iter().chain([',', ';', '\t']) {
-                let Some(mut heading) = Self::at(line, lines.clone(), separator, layout) else {
+                let Some(heading) = Self::at(line, lines.clone(), separator, layout) else {
                     continue;
                 };
                 let lacks = layout.required.iter().filter(|name| heading.place(name).is_none());
                 let lacks = Vec::from_iter(lacks.copied());
                 if lacks.is_empty() {
-                    if layout.amount.is_some() {
-                        heading.judge_by_cells(lines, ignored);
-                    }
                     ensure!(
                         heading.roles.len() <= MAX_ROLES,
                         "line {}: more than {MAX_ROLES} of its columns would have to be checked. \
@@ -108,41 +99,7 @@ impl Heading {
         let roles =
             (0..).zip(&names).filter_map(|(at, name)| Some((at, role(name, layout)?))).collect();
         let lines = (line.number, last.number);
-        Some(Self { lines, separator, names, roles, marked: Vec::new() })
-    }
-
-    /// Gives a further column a role, whatever its name, if it has mostly currencies, or mostly debits and credits.
-    fn judge_by_cells<'a>(&mut self, lines: impl Iterator<Item = Line<'a>>, ignored: &[String]) {
-        // How many debits, credits, currencies, other marks and other texts each has.
-        let mut seen = BTreeMap::<usize, [u64; 5]>::new();
-        let below = lines.filter(|line| line.number > self.lines.1);
-        for cells in below.filter_map(|line| cells::split(line.text, self.separator).ok()) {
-            for (place, Cell { text, .. }) in cells.iter().enumerate().take(self.names.len()) {
-                if !text.is_empty() && !self.roles.contains_key(&place) {
-                    let is =
-                        |words: &[&str; 3]| words.iter().any(|it| text.eq_ignore_ascii_case(it));
-                    let other = || match currency::stands_alone(text) {
-                        true => 2,
-                        false => 3 + usize::from(!is_mark(text)),
-                    };
-                    let kind = DIRECTIONS.iter().position(is).unwrap_or_else(other);
-                    seen.entry(place).or_default()[kind] += 1;
-                }
-            }
-        }
-        seen.retain(|&at, _| !ignored.iter().any(|it| it.eq_ignore_ascii_case(&self.names[at])));
-        for (place, [debits, credits, currencies, marks, texts]) in seen {
-            let others = marks + texts;
-            if currencies > debits + credits + others {
-                self.roles.insert(place, Role::Currency);
-            } else if debits.min(credits) > 0 && debits + credits > currencies + others {
-                self.roles.insert(place, Role::Kind);
-            } else if debits + credits + currencies + marks > texts
-                && !letters(&self.names[place]).contains("name")
-            {
-                self.marked.push(place);
-            }
-        }
+        Some(Self { lines, separator, names, roles })
     }
 
     /// Which cell of a row has a column that is read.
@@ -160,15 +117,8 @@ impl Heading {
         layout.required.iter().all(|name| self.text(cells, name).eq_ignore_ascii_case(name))
     }
 
-    /// Finds the columns that compete with one that is read, and those that may say what its amounts are.
-    pub fn check(&self, layout: &Layout, faults: &mut Faults, suspicions: &mut Faults) {
-        for &place in &self.marked {
-            let cause =
-                "is a column of short marks, which may be currencies, or debits and credits";
-            let way_on = "If it says nothing of the amounts, remove it, or name it with \
-                          --ignore-column. If it has currencies, call it `currency`.";
-            suspicions.add(self.lines.0, Fault::of(&self.names[place], cause, way_on));
-        }
+    /// Finds the columns that compete with one that is read.
+    pub fn check(&self, layout: &Layout, faults: &mut Faults) {
         for (place, name) in self.names.iter().enumerate() {
             let rival = match self.roles.get(&place) {
                 Some(&Role::Read(own)) => (self.place(own) != Some(place)).then_some(own),
@@ -213,13 +163,7 @@ fn role(name: &str, layout: &Layout) -> Option<Role> {
     }
 }
 
-/// Whether a cell has one to three letters, and nothing else but points.
-fn is_mark(text: &str) -> bool {
-    let mut letters = text.chars().filter(|&it| it != '.');
-    (1..=3).contains(&letters.clone().count()) && letters.all(char::is_alphabetic)
-}
-
 /// A name's letters in lower case, so that it makes no difference how its words are joined.
-fn letters(name: &str) -> String {
+pub fn letters(name: &str) -> String {
     name.chars().filter(|it| it.is_alphabetic()).flat_map(char::to_lowercase).collect()
 }

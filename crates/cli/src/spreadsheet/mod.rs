@@ -1,8 +1,8 @@
 //! Reading the files that people bring: payrolls, opening balances and lists of machines.
 //!
 //! **How a spreadsheet saved a file makes no difference.** It may be UTF-8 or UTF-16, with commas,
-//! semicolons or tabs. The heading may be in any case and order, below a title. Blank rows and
-//! further columns are passed over. A [`Layout`] says what one kind of file has.
+//! semicolons or tabs. The heading may be in any case and order, below a title. Blank rows are
+//! passed over, and so is every unread cell that says nothing of the amounts. A [`Layout`] says what one kind of file has.
 //!
 //! **What has two readings refuses the whole file**, with every bad line. Nothing is guessed from the
 //! values. Some faults are only doubts about an amount, such as a comma that may have split it, a row
@@ -12,9 +12,11 @@ mod cells;
 mod currency;
 mod faults;
 mod heading;
+mod hints;
 mod rows;
 #[cfg(test)]
 mod tests;
+mod unread;
 mod values;
 
 use std::{
@@ -114,7 +116,7 @@ pub fn load(path: &Path, max_bytes: u64) -> Result<Vec<u8>> {
 pub struct Reading<'a> {
     layout: &'a Layout,
     flags: &'a Flags,
-    /// Whether some bytes were no text, and have become replacement characters.
+    /// Whether some bytes were no text. The file then has another encoding, so only its ASCII can be trusted.
     is_malformed: bool,
     faults: Faults,
     /// Faults that the expected total settles.
@@ -142,15 +144,11 @@ impl<'a> Reading<'a> {
         take: impl FnMut(&mut Row),
     ) -> Result<Self> {
         let (text, _, is_malformed) = encoding_rs::UTF_8.decode(bytes);
-        let heading = Heading::find(&text, layout, &flags.ignore_column).map_err(|why| {
-            match is_malformed {
-                true => {
-                    anyhow!(
-                        "it is not text in UTF-8 or UTF-16, but perhaps a workbook. {SAVE_AS_CSV}"
-                    )
-                }
-                false => why,
+        let heading = Heading::find(&text, layout).map_err(|why| match is_malformed {
+            true => {
+                anyhow!("it is not text in UTF-8 or UTF-16, but perhaps a workbook. {SAVE_AS_CSV}")
             }
+            false => why,
         })?;
         let mut reading = Self {
             layout,
@@ -166,7 +164,7 @@ impl<'a> Reading<'a> {
             stops_in: None,
             warnings: Vec::new(),
         };
-        heading.check(layout, &mut reading.faults, &mut reading.suspicions);
+        heading.check(layout, &mut reading.faults);
         let ignored = heading.ignored();
         if !ignored.is_empty() {
             reading.warnings.push(format!("these columns are not read: {}", ignored.join(", ")));

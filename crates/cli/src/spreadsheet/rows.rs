@@ -11,6 +11,7 @@ use super::{
     currency,
     faults::shown,
     heading::{Heading, Role},
+    unread::Unread,
     values,
 };
 
@@ -123,7 +124,7 @@ impl<'a> Row<'a, '_> {
         for (&place, role) in &heading.roles {
             let text = self.cells.get(place).map_or("", |cell| &cell.text);
             match role {
-                _ if self.reading.is_malformed && text.contains(char::REPLACEMENT_CHARACTER) => {
+                _ if self.reading.is_malformed && !text.is_ascii() => {
                     let name = shown(&heading.names[place]);
                     let cause = format!("its cell under {name} is not text in UTF-8 or UTF-16");
                     self.refuse(Fault::new(cause, SAVE_AS_CSV));
@@ -203,13 +204,13 @@ impl<'a> Row<'a, '_> {
 
     /// Judges a last row that has no line end. A total shows whether an amount was cut, or later rows.
     /// It cannot show that an account was, or that a column is missing.
-    fn check_end(&mut self) {
+    fn check_end(&mut self, currencies: Option<usize>) {
         let (roles, layout) = (&self.heading.roles, self.reading.layout);
         let (place, last) = (self.cells.len() - 1, &self.cells[self.cells.len() - 1]);
         if last.is_quoted && self.cells.len() >= self.heading.names.len() {
             return;
         }
-        let lacks_more = roles.keys().any(|&later| later > place);
+        let lacks_more = roles.keys().chain(&currencies).any(|&later| later > place);
         let is_beyond_total = match roles.get(&place) {
             Some(Role::Read(own)) if layout.optional.contains(own) => {
                 self.reading.stops_in = Some(own);
@@ -217,7 +218,7 @@ impl<'a> Row<'a, '_> {
             }
             Some(Role::Read(own)) => Some(*own) != layout.amount,
             Some(Role::Checked(_) | Role::Kind | Role::Currency) => last.text.is_empty(),
-            _ => false,
+            None => currencies == Some(place) && last.text.is_empty(),
         };
         let cause = "it has no line end, so the file may be cut short inside its last line";
         if layout.amount.is_none() {
@@ -244,14 +245,15 @@ pub fn read(
 ) -> Result<()> {
     let (layout, separator) = (reading.layout, heading.separator);
     let (mut lines, mut kinds, mut filled) = (cells::lines(text), BTreeMap::new(), 0);
+    let mut unread = layout.amount.map(|_| Unread::new(heading, reading.flags));
     while let Some(mut line) = lines.next() {
         let number = line.number;
         let joined;
         let mut cells = cells::split(line.text, separator);
         if number <= heading.lines.1 {
             let cells = cells.unwrap_or_default();
-            if number < heading.lines.0 {
-                check_title(number, &cells, reading);
+            if let Some(unread) = unread.as_mut().filter(|_| number < heading.lines.0) {
+                unread.title(number, line.text);
             }
             if is_row(&cells, heading, layout) {
                 let cause = format!(
@@ -283,6 +285,7 @@ pub fn read(
         let mut row = Row { number, amount: None, cells: &cells, heading, reading };
         if row.is_total() {
             row.take_total();
+            unread.iter_mut().for_each(|it| it.total(number, &cells));
             continue;
         }
         row.reading.count += 1;
@@ -291,25 +294,15 @@ pub fn read(
             row.refuse(fault);
         } else {
             row.check_columns(&mut kinds);
+            unread.iter_mut().for_each(|it| it.row(number, &cells));
             take(&mut row);
         }
         if !line.is_ended {
-            row.check_end();
+            row.check_end(unread.as_ref().and_then(Unread::last_with_currencies));
         }
     }
+    reading.suspicions.append(unread.map(Unread::finish).unwrap_or_default());
     Ok(())
-}
-
-fn check_title(number: u64, cells: &[Cell], reading: &mut Reading) {
-    let mut named = cells.iter().flat_map(|cell| currency::named_in(&cell.text));
-    if let Some(code) = &reading.flags.currency
-        && let Some(other) = named.find(|it| !currency::can_mean(it, code))
-    {
-        let cause = format!("in the title is not the network's currency, {code}");
-        let way_on =
-            "Nothing is converted. If the amounts are in the network's currency, remove the title.";
-        reading.suspicions.add(number, Fault::of(other, &cause, way_on));
-    }
 }
 
 fn is_row(cells: &[Cell], heading: &Heading, layout: &Layout) -> bool {

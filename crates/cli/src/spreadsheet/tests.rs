@@ -320,7 +320,8 @@ fn a_currency_or_a_direction_counts_under_any_name_and_in_a_title() {
         ("", "Währung", ["HUF", "HUF"], false),
         ("", "Curr.", ["€", "£"], false),
         ("", "Devise", ["EUR", ""], true),
-        ("", "Team", ["TOP", "Sales"], true),
+        ("", "Team", ["Top", "Sales"], true),
+        ("", "Team", ["TOP", "Sales"], false),
         ("", "Grade", ["R", "Q"], false),
         ("", "CdtDbtInd", ["CRDT", "DBIT"], false),
         ("", "Title", ["Dr", ""], false),
@@ -477,4 +478,129 @@ fn amounts_have_the_networks_decimals() {
     let exponent = Exponent::of_currency("KWD").unwrap();
     let split = open("account,balance,note\n0:1,1250,125\n", &Flags::major(exponent));
     assert!(split.unwrap_err().contains("one amount with a comma"));
+}
+
+/// What a network in euros makes of a sheet.
+fn in_euros(text: impl AsRef<[u8]>) -> Result<OpeningBalances, String> {
+    open(text, &Flags { expect_total: "10".parse().ok(), ..major(Some("EUR")) })
+}
+
+fn with_column(name: &str, [first, second]: [&str; 2]) -> String {
+    format!(
+        "account,balance,{name},Note\n0:1,5,{first},\"1 High St\nCork\"\n0:2,5,{second},\"two\nlines\"\n"
+    )
+}
+
+#[test]
+fn any_unread_cell_that_names_another_currency_refuses_the_file() {
+    let texts = "USD|usd|$|£|US$|Total: $30.00|USD30.00|30,00USD|Payroll-USD|PAYROLL USD|pay_usd|Wages in VED|HRK|\
+                 US Dollar|U.S. dollar|Swiss franc|paid in pounds|(in $)|Salarii RON|RM30.00|30 zł|₣|Wages in USD\nMay";
+    for text in texts.split('|') {
+        let cell = format!("\"{text}\"");
+        let plain = with_column("Kind", ["Wages", "Wages"]);
+        for sheet in [
+            format!("{cell},,\n{plain}"),
+            with_column(&cell, ["Wages", "Wages"]),
+            with_column("Kind", ["Wages", &cell]),
+            format!("{plain}Total,10,{cell}\n"),
+            format!("{plain}Total,10,,,{cell}\n"),
+        ] {
+            let read = in_euros(&sheet);
+            assert!(read.is_err_and(|it| it.contains("is not the network's currency")), "{sheet}");
+        }
+    }
+    for total in ["Total,$10.00,", "Total USD,10,", "Total,10,USD"] {
+        assert!(
+            in_euros(format!("account,balance,currency\n0:1,10,\n{total}\n")).is_err(),
+            "{total}"
+        );
+    }
+}
+
+#[test]
+fn one_cell_that_may_mark_a_debit_or_a_currency_refuses_the_file_until_its_column_is_named() {
+    for (name, cells) in [
+        ("Type", ["Credit", "Debit"]),
+        ("Type", ["Salary", "Debit"]),
+        ("Type", ["Salary", "Loan deduction"]),
+        ("Type", ["S", "H"]),
+        ("Paid in", ["Euro", "USD"]),
+        ("Paid in", ["EUR", "Zloty"]),
+        ("Unit name", ["eur", "usd"]),
+        ("Unit name", ["EUR", "RON"]),
+    ] {
+        let sheet = with_column(name, cells);
+        assert!(in_euros(&sheet).is_err_and(|it| it.contains("--ignore-column")), "{sheet}");
+        let named = Flags { ignore_column: vec![name.to_owned()], ..major(Some("EUR")) };
+        assert!(open(&sheet, &named).is_ok(), "{sheet}");
+    }
+}
+
+#[test]
+fn titles_names_addresses_and_the_networks_own_currency_need_no_flag() {
+    for title in [
+        "ALL STAFF",
+        "Sterling Engineering Ltd",
+        "Wages after deductions",
+        "Total: €10.00",
+        "In euros (EUR)",
+    ] {
+        let sheet =
+            format!("{title}\n{}Total EUR,€10.00\n", with_column("Deductions", ["1.50", "€2"]));
+        assert_eq!(in_euros(&sheet).err(), None);
+    }
+    for (name, cells) in [
+        ("First name", ["BOB", "RON"]),
+        ("Payee", ["\"Rand, Ayn\"", "Dr"]),
+        ("Nom", ["BOB SMITH", "Dr Ann Sterling"]),
+        ("Nom", ["\"Marks, Bob\"", "Mark"]),
+        ("Wohnort", ["12 Pound Lane", "\"Flat 2, Romford RM1 2AB, Helena, MT 59601\""]),
+        ("Ref", ["MKD001", "8A562C67-CAD1-48BA-B074-65581BE6F001"]),
+        ("Unit", ["Euro", "€"]),
+    ] {
+        assert_eq!(in_euros(with_column(name, cells)).err(), None);
+    }
+    let dollars =
+        |title| open(format!("{title}\naccount,balance\n0:1,5\n"), &major(Some("CAD"))).is_ok();
+    assert_eq!(
+        ["In dollars", "Canadian dollars", "US dollars", "US$"].map(dollars),
+        [true, true, false, false]
+    );
+}
+
+#[test]
+fn what_cannot_be_decoded_refuses_the_file_if_it_could_be_a_sign() {
+    let saved = |text: &str| encoding_rs::WINDOWS_1252.encode(text).0.into_owned();
+    for sheet in [
+        format!("Wages in £\n{CLEAN}"),
+        format!("Total £1250\n{CLEAN}"),
+        with_column("Devise", ["€", "£"]),
+        with_column("", ["€", "£"]),
+    ] {
+        assert!(
+            in_euros(saved(&sheet)).is_err_and(|it| it.contains("may be a currency's sign")),
+            "{sheet}"
+        );
+    }
+    assert_eq!(
+        in_euros(saved(&format!("Löhne für März\n{}", with_column("Ort", ["Köln", "Århus"]))))
+            .err(),
+        None
+    );
+}
+
+#[test]
+fn a_file_in_another_encoding_is_not_read_where_it_happens_to_be_utf_8() {
+    let saved = encoding_rs::GBK.encode("host,site,部门\na1,薪水,财务管理部\n").0;
+    assert!(
+        Machine::parse_all(&saved).unwrap_err().to_string().contains("under \"site\" is not text")
+    );
+}
+
+#[test]
+fn a_file_that_stops_before_a_column_of_currencies_may_have_lost_one() {
+    for last in ["0:2,5", "0:2,5,"] {
+        let read = in_euros(format!("account,balance,Devise\n0:1,5,EUR\n{last}"));
+        assert!(read.is_err_and(|it| it.contains("cannot bear this line out")), "{last}");
+    }
 }

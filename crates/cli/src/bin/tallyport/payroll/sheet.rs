@@ -35,7 +35,7 @@ const LAYOUT: Layout = Layout {
             way_on: ALL_PAID,
         },
         Checked {
-            names: &["paid", "cancelled", "canceled"],
+            names: &["paid", "paid on", "date paid", "cancelled", "canceled"],
             harmless: &["no", "false", "0"],
             way_on: ALL_PAID,
         },

@@ -1,0 +1,22 @@
+# Every unread cell of a spreadsheet is judged by one rule
+
+**Topic.** Commands and operations
+
+**Status.** In force
+
+**Problem.** A sheet says in many places what its amounts are: a title, a heading, a further column, the row of totals. [Thirteen sheets](../bugs/w161-a-sheet-in-dollars-paid-euros.md) got past five separate guesses.
+But a sheet with a title, names and addresses is an ordinary file, and must pay with no flag.
+
+**Decision.** One function finds *hints* in any text, and one hint that cannot mean the network's currency, or that marks a line as a debit, refuses the file. A sure hint counts anywhere: a sign, a code that is no word, a plural such as `dollars`, or `debit`.
+A hint that is also a word or a name counts only as a whole phrase, and not under a heading for names or addresses.
+
+| Option | Verdict |
+|---|---|
+| Refuse every unread cell | The simplest, and the only one that is complete. Nearly every real payroll has names, so everyone would pass the flag without reading it. |
+| Count every code and name anywhere | `BOB SMITH`, `ALL STAFF`, `12 Pound Lane` and `Sterling Engineering` would be refused. |
+| Split words at every digit | `CAD1` is a group of about one UUID in a few hundred, so large files would be refused by chance. Only figures with decimals part a word. |
+| Take all signs from `iso_currency` | It has one for each currency, and those include `K` and `M`. `5 K` would be read as five kwacha, and `Helena, MT` as meticais. We take its codes, names and signs that are no Latin letters, and keep our table of what spreadsheets write. |
+| Drop both rules about a column's form | Rejected. `EUR` beside `Zloty`, or the German marks `S` and `H`, are in no list of ours, and were refused before. So a column with one bare currency may have nothing else, and one of mostly short marks is still a doubt. |
+
+**What no reader can tell.** A currency or a debit that is spelt out in a language that the lists lack, in a column with no bare currency, gets only the warning that names each unread column.
+A network that has named no currency takes a file that is wholly in any one.
