@@ -42,7 +42,7 @@ No id and no existing vector changed. Of about 1,300 tests that were run at firs
 ## The fixture
 
 [A script](../../crates/cli/tests/format-2/make.py) ran 76339acc two days early, an hour ahead, and at the right date, and then killed it under load. It has two amendments, reservations in all four states, a return, seven runs of payrolls and an ISO 20022 register, in 1.1 MB.
-[One test](../../crates/replica/tests/shard/format_2.rs) executes its 450 blocks again, and restores a snapshot after each. Another opens it, switches it, and checks every balance and key before and after.
+[One test](../../crates/replica/tests/shard/replays.rs) executes its 450 blocks again, and restores a snapshot after each. Another opens it, switches it, and checks every balance and key before and after.
 Most of its size is one minute of empty blocks, for which a corrected payroll waited.
 
 ## Earlier releases

@@ -234,7 +234,8 @@ fn repeat(gateway: &Caller, call: &Value) -> Value {
     let mut reply = None;
     eventually(&format!("{call} has an outcome"), || {
         let key = call["key"].as_str().unwrap();
-        let reply = reply.insert(gateway.post("/v1/transfers", key, &call["body"]));
+        let reply =
+            reply.insert(gateway.post_verbatim("/v1/transfers", key, &call["body"]).unwrap());
         ![202, 429, 503].contains(&reply.status)
     });
     let reply = reply.unwrap();

@@ -17,11 +17,14 @@ use crate::{
     harness::{OPENING, Ran, Scratch, TWO_SHARDS, eventually},
 };
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/format-2");
-
-/// Unpacks the network, on this test's ports, and returns what its callers were told.
 pub fn unpack(scratch: &Scratch) -> Value {
-    scratch.shell(&format!("tar --no-same-owner -xJf '{FIXTURE}/network.tar.xz'")).exits(0);
+    unpack_format(scratch, 2)
+}
+
+/// Unpacks a format's network, on this test's ports, and returns what its callers were told.
+pub fn unpack_format(scratch: &Scratch, format: u8) -> Value {
+    let fixture = format!("{}/tests/format-{format}", env!("CARGO_MANIFEST_DIR"));
+    scratch.shell(&format!("tar --no-same-owner -xJf '{fixture}/network.tar.xz'")).exits(0);
     let path = scratch.path("tallyport-dev/network.toml");
     let network = read_manifest(&path).unwrap().edited(|manifest| {
         for (port, replica) in (scratch.port()..).zip(manifest.replicas.iter_mut()) {
@@ -29,7 +32,7 @@ pub fn unpack(scratch: &Scratch) -> Value {
         }
     });
     fs::write(path, network.unwrap().to_toml()).unwrap();
-    serde_json::from_slice(&fs::read(format!("{FIXTURE}/expected.json")).unwrap()).unwrap()
+    serde_json::from_slice(&fs::read(format!("{fixture}/expected.json")).unwrap()).unwrap()
 }
 
 /// The error, for [`Scratch::dev_with_clock`] and the like, of a clock that shows a minute after the kill.

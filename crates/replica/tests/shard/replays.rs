@@ -1,7 +1,7 @@
-//! Every block that a network of format 2 logged is executed again, and must come to the same header.
+//! Every block that an earlier release logged is executed again, and must come to the same header.
 //!
-//! A rolling upgrade runs this program beside the one that recorded `cli/tests/format-2`. So a failure here means
-//! that a rule or a hash of format 2 has changed, and that the change needs `has_format_3`.
+//! A rolling upgrade runs this program beside the ones that recorded `cli/tests/format-2` and `format-3`. So a failure
+//! here means that a rule or a hash of that format has changed, and that the change needs a later one.
 
 use std::{collections::HashMap, fs, path::Path, process::Command, sync::Arc};
 
@@ -13,24 +13,37 @@ use tallyport_store::MemoryDisk;
 
 use crate::upgrades::stopped::{BLOCK, load, records};
 
-const FIXTURE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../cli/tests/format-2/network.tar.xz");
-
 #[tokio::test]
 async fn the_logs_of_format_2_replay_to_the_same_headers_and_snapshots() {
+    for dates in replay(2, 2).await {
+        assert!(dates.len() > 100 && !dates.is_sorted(), "the date must step back");
+    }
+}
+
+#[tokio::test]
+async fn the_logs_of_format_3_replay_to_the_same_headers_and_snapshots() {
+    let shards = replay(3, 8).await;
+    assert!(shards.len() == 3 && shards.iter().all(|dates| dates.len() > 30));
+}
+
+/// Replays the fixture of a format, and returns the dates of each shard's blocks.
+async fn replay(format: u8, epoch: u32) -> Vec<Vec<u64>> {
+    let fixture =
+        format!("{}/../cli/tests/format-{format}/network.tar.xz", env!("CARGO_MANIFEST_DIR"));
     let scratch = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
     let mut tar = Command::new("tar");
-    tar.args(["--no-same-owner", "-xJf", FIXTURE, "--exclude=gateways"]);
+    tar.args(["--no-same-owner", "-xJf", &fixture, "--exclude=gateways"]);
     assert!(tar.current_dir(&scratch).status().unwrap().success());
     let folder = scratch.path().join("tallyport-dev");
     let network = Network::from_toml(&fs::read_to_string(folder.join("network.toml")).unwrap());
     let network = Arc::new(network.unwrap());
-    assert_eq!((network.format(), network.epoch()), (2, 2));
+    assert_eq!((network.format(), network.epoch()), (format.into(), epoch.into()));
+    let mut dates = Vec::new();
 
     for shard in network.shards() {
         let (chain, mut snapshots) = read_shard(&folder, shard).await;
-        assert!(chain.len() > 100 && !snapshots.is_empty());
-        let dates = Vec::from_iter(chain.iter().map(|it| it.header.time_ms));
-        assert!(!dates.is_sorted(), "the date must step back");
+        assert!(!snapshots.is_empty() || network.addition_of(shard).is_some());
+        dates.push(Vec::from_iter(chain.iter().map(|it| it.header.time_ms)));
 
         let mut ledger = Ledger::genesis(network.clone(), shard, None).unwrap();
         for Block { header, inputs } in &chain {
@@ -48,6 +61,7 @@ async fn the_logs_of_format_2_replay_to_the_same_headers_and_snapshots() {
         assert!(snapshots.is_empty());
         ledger.position().unwrap();
     }
+    dates
 }
 
 /// The longest chain in a shard's logs, and its replicas' snapshots by their blocks.
@@ -64,7 +78,8 @@ async fn read_shard(folder: &Path, shard: ShardId) -> (Vec<Block>, HashMap<Diges
             );
             blocks.insert(block.header.digest(), block);
         }
-        let mut snapshot = &fs::read(data.join("snapshot")).unwrap()[..];
+        let Ok(snapshot) = fs::read(data.join("snapshot")) else { continue };
+        let mut snapshot = &snapshot[..];
         let certified: Certified = decode_first(&mut snapshot).unwrap();
         snapshots.insert(certified.header.digest(), snapshot.to_vec());
     }
