@@ -9,9 +9,10 @@
 //! was answered for. They are written in place, which takes one sync and no room on the disk.
 //! The cooperatives of a [pool](crate::pool) share each write: it goes to the next one's file, and a start reads them all.
 //! `amendments` is replaced first, whenever the network has changed. `network.toml` may be read-only.
+//! `former-homes` has a header of each shard that the cooperative has left. It is replaced until those are from after the move.
 
 use std::{
-    collections::BTreeSet,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::{self, ErrorKind},
     os::unix::fs::FileExt,
@@ -21,7 +22,7 @@ use std::{
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
-use tallyport_client::{Keeper, Seen, format_mark};
+use tallyport_client::{Heights, Keeper, Seen, format_mark};
 use tallyport_durable as durable;
 use tallyport_protocol::{
     Certified, CooperativeId, Enactment, LiveNetwork, Network, Rekey, ShardId, decode,
@@ -33,6 +34,7 @@ use crate::Error;
 
 const HEIGHT: &str = "height";
 const AMENDMENTS: &str = "amendments";
+const FORMER_HOMES: &str = "former-homes";
 
 /// More than a height and a certified header take.
 const SECTOR_BYTES: usize = 4096;
@@ -55,6 +57,8 @@ struct Disk {
     older: usize,
     /// The epoch and the count of rekeys that are on file.
     amended: (u32, u32),
+    /// The former homes' headers that are on file.
+    former: BTreeMap<ShardId, Certified>,
 }
 
 impl Floor {
@@ -80,12 +84,16 @@ impl Floor {
         Ok((Self { network, disks: disks.into() }, seen))
     }
 
-    /// The heights need no room, so they are written even if the amendments find none.
+    /// The heights need no room, so they are written even if the other files find none.
     fn write(&self, seen: &Seen) -> Result<(), Error> {
         let (disks, network) = (&mut *self.disks.lock(), &self.network);
         let mut results = Vec::from_iter(disks.iter_mut().map(|it| {
             it.write_amendments(network)
                 .map_err(|cause| Error::file(it.data.join(AMENDMENTS), cause))
+        }));
+        results.extend(disks.iter_mut().map(|it| {
+            it.write_former(network, seen)
+                .map_err(|cause| Error::file(it.data.join(FORMER_HOMES), cause))
         }));
         // They are on several shards only once one has moved.
         let mut shards = BTreeSet::new();
@@ -106,13 +114,17 @@ impl Disk {
         network: &LiveNetwork,
     ) -> Result<(Self, Seen), Error> {
         let bytes = read(&data.join(HEIGHT))?;
-        let mut disk = Self { cooperative, data, file: None, older: 0, amended: (0, 0) };
+        let former: Vec<Certified> = decode(&read(&data.join(FORMER_HOMES))?).unwrap_or_default();
+        let left = Seen::restored(network, Heights::default(), former);
+        let former = left.headers.clone();
+        let mut disk = Self { cooperative, data, file: None, older: 0, amended: (0, 0), former };
         let [mut seen, second] = [0, SECTOR_BYTES]
             .map(|at| bytes.get(at..).and_then(|it| disk.parse(network, it)).unwrap_or_default());
         let rank = |it: &Seen| (it.headers.len(), it.heights.get(disk.shard(network)));
         disk.older = usize::from(rank(&second) < rank(&seen));
         disk.file = disk.make_file(network).ok();
         seen.merge(&second);
+        seen.merge(&left);
         Ok((disk, seen))
     }
 
@@ -157,6 +169,26 @@ impl Disk {
         Ok(())
     }
 
+    fn write_former(&mut self, network: &Network, seen: &Seen) -> io::Result<()> {
+        let moved_in = network.stays(self.cooperative).last().map_or(0, |it| it.epoch);
+        let is_due = |latest: &&Certified| {
+            let kept = self.former.get(&latest.header.shard);
+            kept.is_none_or(|it| it != *latest && it.header.epoch() < moved_in)
+        };
+        let homes = network.former_homes(self.cooperative);
+        let due = Vec::from_iter(homes.iter().filter_map(|it| seen.headers.get(it)).filter(is_due));
+        if !due.is_empty() {
+            let mut former = self.former.clone();
+            former.extend(due.into_iter().map(|it| (it.header.shard, it.clone())));
+            durable::replace(
+                &self.data.join(FORMER_HOMES),
+                &encode(&Vec::from_iter(former.values())),
+            )?;
+            self.former = former;
+        }
+        Ok(())
+    }
+
     fn write_height(&mut self, network: &Network, seen: &Seen) -> io::Result<()> {
         let shard = self.shard(network);
         let height = seen.heights.get(shard);
@@ -188,7 +220,7 @@ impl Keeper for Floor {
         writing.map(|it| it.unwrap_or(Err(Error::Stopped)).map_err(|it| it.to_string())).boxed()
     }
 
-    /// A gateway neither reads another shard nor stands witness for one.
+    /// A gateway neither reads another shard nor stands witness for one that was never its home.
     fn keeps_only_homes(&self) -> bool {
         true
     }

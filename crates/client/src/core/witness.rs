@@ -4,7 +4,7 @@
 //! So the first frame on every link is the latest certified header of that replica's shard.
 //!
 //! A client that [stands witness](crate::Config::stands_witness) does not wait until it has a use for
-//! a link. It *owes* the header to each replica of its home, at its own start and whenever their link
+//! a link. It *owes* the header to each replica of its present and former homes, at its own start and whenever their link
 //! closes, and sends it every [`PERIOD`] until that replica votes and says so. With it goes the header
 //! that it had when the debt arose, since a later one may be of a chain that has forked meanwhile.
 //!

@@ -168,8 +168,12 @@ impl Identity {
             return admitted.await.inspect(|_| doubt.1 = None).inspect_err(turned_away);
         }
         let mut confirmed = pin!(connection.confirm());
-        // A peer that has not heard of this key waits for news of it, and may be about to vote without us.
-        if self.replica().is_some_and(|me| me.shard == to.shard && self.network.epoch() > 0) {
+        // A replica that has not heard of this key waits for news of it, and may be about to vote without us.
+        let may_be_unknown = |me: ReplicaId| {
+            me.shard == to.shard
+                || (me.shard > to.shard && self.network.addition_of(me.shard).is_some())
+        };
+        if self.replica().is_some_and(may_be_unknown) && self.network.epoch() > 0 {
             match timeout(WELCOME_PATIENCE, &mut confirmed).await {
                 Ok(confirmed) => return confirmed.inspect(|_| doubt.1 = None),
                 Err(_) => drop(Doubt(self, Some(&entry))),

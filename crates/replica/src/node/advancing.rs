@@ -177,6 +177,7 @@ impl Node {
             self.storage.flush_log();
         }
         self.ask_witnesses(now);
+        self.dial_older_shards();
         self.remind_of_term(now);
         if let Some(own) = self.chain.notarization() {
             self.sync.on_notarized(&self.host, &self.chain, self.host.me.index, own, &mut self.rng);

@@ -62,6 +62,16 @@ impl Node {
         }
     }
 
+    /// An older shard's disks may be from before this shard was added, and cannot ask a witness that they do not know.
+    /// So an added shard keeps a link to each, seat by seat, and a dial that is refused brings the amendments.
+    pub(super) fn dial_older_shards(&self) {
+        let (network, me) = (&self.host.network, self.host.me);
+        if self.term.is_seated && network.addition_of(me.shard).is_some() {
+            let older = network.shards().filter(|&it| it < me.shard);
+            older.for_each(|it| self.post.connect(it.replica(me.index)));
+        }
+    }
+
     pub(super) fn on_look(&mut self, look: Look, found: Found) {
         self.sync.on_look(look, found.is_err(), self.host.clock.elapsed());
         if let Ok(Some(Trace { certified, amendments })) = found {

@@ -49,6 +49,8 @@ pub(crate) struct Synchronizer {
     rejoin: Option<Rejoin>,
     /// The wait that it has ended without its nonce, until every witness has been heard and satisfied.
     heeding: Option<Rejoin>,
+    /// The same, once all its witnesses have answered. It may yet learn of a shard that its log did not know.
+    heeded: Option<Rejoin>,
     fetcher: Fetcher,
     downloads: Downloads,
     exports: Exports,
@@ -63,6 +65,7 @@ impl Synchronizer {
         Self {
             rejoin: Some(Rejoin::new(logged_view, host, rng)),
             heeding: None,
+            heeded: None,
             fetcher,
             downloads,
             exports,

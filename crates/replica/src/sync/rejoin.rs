@@ -33,8 +33,8 @@
 //! none while it lacks one that they show. If more than f peers start before then, it stops and rejoins
 //! with them. Liars alone cannot bring that about, and a shard of which four have started was stalled anyway.
 //!
-//! **A late witness still counts.** A replica that votes without its nonce goes on asking those that have not answered. A
-//! header then [stops it or proves a fork](super::shown), and another shard's lasting objection makes it rejoin.
+//! **A late witness still counts.** A replica that votes without its nonce goes on asking those that have not answered,
+//! and any shard that it learns of later. A header then [stops it or proves a fork](super::shown), and another shard's lasting objection makes it rejoin.
 
 use std::{collections::VecDeque, mem, time::Duration};
 
@@ -214,6 +214,9 @@ impl Synchronizer {
 
     /// Whether this replica still hears witnesses, and has only now learnt of this epoch.
     pub fn is_new_epoch(&mut self, network: &Network, now: Duration) -> bool {
+        if let Some(heeded) = self.heeded.take_if(|it| it.witnesses.lack_a_shard(network)) {
+            self.heeding = Some(heeded);
+        }
         self.witnesses().is_some_and(|it| it.heard_epoch(network, now))
     }
 
@@ -308,7 +311,8 @@ impl Synchronizer {
     /// Returns whether this replica must stop voting and rejoin, since it has not got as far as another shard has seen.
     #[must_use]
     pub fn is_overruled(&mut self, chain: &Chain, now: Duration) -> bool {
-        self.heeding.take_if(|it| !it.is_spared && it.witnesses.are_satisfied(&chain.reach()));
+        let is_done = |it: &mut Rejoin| !it.is_spared && it.witnesses.are_satisfied(&chain.reach());
+        self.heeded = self.heeding.take_if(is_done).or(self.heeded.take());
         let overruled = self.heeding.take_if(|it| {
             let objects = !it.witnesses.objectors(&chain.reach()).is_empty();
             it.objected = objects.then(|| it.objected.unwrap_or(now));

@@ -135,6 +135,10 @@ impl Witnesses {
         is_new
     }
 
+    pub fn lack_a_shard(&self, network: &Network) -> bool {
+        self.seen.len() < network.shards().len()
+    }
+
     /// This tick's questions, once the wait has begun. `own` is how far this replica reaches, by shard.
     pub fn ask(&mut self, own: &[Reach], now: Duration) -> Vec<Envelope> {
         if self.began.is_none() || now < self.next_due {

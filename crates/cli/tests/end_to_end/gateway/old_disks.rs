@@ -1,4 +1,4 @@
-//! Three replicas come back with old disks, and only a gateway knows of the commits that they have lost.
+//! Three replicas come back with old disks, and only a gateway or an added shard knows of the commits that they have lost.
 
 use std::{
     fs,
@@ -17,7 +17,7 @@ use super::{
     keys::uuid,
 };
 use crate::{
-    harness::{ONE_SHARD, Scratch, eventually},
+    harness::{ONE_SHARD, Scratch, TWO_SHARDS, eventually},
     monitoring::get,
 };
 
@@ -83,13 +83,18 @@ impl Load {
 /// Leaves the shard stopped, with no store, and with five disks from before its last commits.
 fn lose_commits(scratch: &Scratch, replicas: &LocalNetwork, load: &Load) {
     load.await_commits();
+    lose(scratch, replicas, || load.await_commits());
+}
+
+/// The same, for whatever happens in `lost`.
+fn lose(scratch: &Scratch, replicas: &LocalNetwork, lost: impl FnOnce()) {
     ids(BEHIND).for_each(|id| replicas.kill(id).unwrap());
     ids(ROLLED_BACK).for_each(|id| replicas.pause(id).unwrap());
     for id in ids(ROLLED_BACK) {
         scratch.shell(&format!("cp -a tallyport-dev/replicas/{id}/data image-{id}")).exits(0);
     }
     ids(ROLLED_BACK).for_each(|id| replicas.resume(id).unwrap());
-    load.await_commits();
+    lost();
     ids(ROLLED_BACK.chain(INTACT)).for_each(|id| replicas.kill(id).unwrap());
     for id in ids(ROLLED_BACK) {
         let data = replicas.folder().replica_path(id).join("data");
@@ -164,4 +169,60 @@ fn a_gateway_that_was_down_too_brings_the_proof_of_the_fork() {
     *bytes.last_mut().unwrap() ^= 1;
     fs::write(scratch.path("forged"), bytes).unwrap();
     assert_eq!(scratch.json("verify forged", 1)["valid"], false);
+}
+
+/// Starts the five with the manifest that they had, and demands that the old disks cast no vote.
+fn assert_five_hold_back(scratch: &Scratch, replicas: &LocalNetwork) {
+    let five = || ROLLED_BACK.chain(BEHIND);
+    for id in ids(five()) {
+        let settings = format!("tallyport-dev/replicas/{id}/replica.toml");
+        scratch.shell(&format!("sed -i s/network.toml/old.toml/ {settings}")).exits(0);
+    }
+    ids(five()).for_each(|id| replicas.restart(id).unwrap());
+    eventually("all five know what they lack", || {
+        // The other two have lost nothing, and may vote by their markers.
+        assert!({ ROLLED_BACK }.all(|it| figure(scratch, it, "voting") != Some(1)), "one votes");
+        five().all(|index| {
+            let log = fs::read_to_string(replicas.folder().log_path(ShardId(0).replica(index)));
+            figure(scratch, index, "lacks_shown_block") == Some(1)
+                || log.unwrap().contains("not voting without a block")
+        })
+    });
+}
+
+#[test]
+fn a_restarted_gateway_still_defends_what_it_confirmed_at_a_former_home() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --no-gateways"));
+    scratch.shell("cp tallyport-dev/network.toml tallyport-dev/old.toml").exits(0);
+    let (mut gateway, replicas) = (Process::start(&scratch, "--as 2"), scratch.replicas());
+    let caller = Caller::spending(&scratch, 2);
+    let pay = |key: &str, payee| eventually(key, || caller.pay(key, "2:1", payee, 5).status == 200);
+    lose(&scratch, &replicas, || {
+        pay("before", "0:1");
+        scratch.run("amend move 2=1 --timeout 100").exits(0);
+        ["first", "second", "third"].iter().for_each(|key| pay(key, "2:2"));
+        gateway.kill();
+        ShardId(1).replicas().for_each(|id| replicas.kill(id).unwrap());
+    });
+    gateway.restart();
+    assert_five_hold_back(&scratch, &replicas);
+}
+
+#[test]
+fn a_shard_that_the_old_disks_do_not_know_is_a_witness_too() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    scratch.shell("cp tallyport-dev/network.toml tallyport-dev/old.toml").exits(0);
+    let replicas = scratch.replicas();
+    lose(&scratch, &replicas, || {
+        for command in
+            ["amend add-shard", "amend move 1=1", "transfer --from 0:1=1.00 --to 1:1=1.00"]
+        {
+            scratch.run(&format!("{command} --timeout 100")).exits(0);
+        }
+    });
+    // By then the pauses between dials are as long as they get.
+    thread::sleep(Duration::from_secs(2));
+    assert_five_hold_back(&scratch, &replicas);
 }
