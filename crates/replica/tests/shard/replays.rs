@@ -37,7 +37,7 @@ async fn replay(format: u8, epoch: u32) -> Vec<Vec<u64>> {
     let folder = scratch.path().join("tallyport-dev");
     let network = Network::from_toml(&fs::read_to_string(folder.join("network.toml")).unwrap());
     let network = Arc::new(network.unwrap());
-    assert_eq!((network.format(), network.epoch()), (format.into(), epoch.into()));
+    assert_eq!((network.format(), network.epoch()), (format.into(), epoch));
     let mut dates = Vec::new();
 
     for shard in network.shards() {
