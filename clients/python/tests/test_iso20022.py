@@ -167,7 +167,7 @@ def test_a_copy_of_what_has_paid_gets_its_status_or_is_named_a_duplicate(
         (pacs008(first | {"IntrBkSttlmAmt": euros("0.30")}), ["RJCT AM05"]),
         (pacs008(restamped(first) | {"IntrBkSttlmAmt": euros("0.001")}), ["RJCT AM05"]),
         (pacs028(first), ["ACSC"]),
-        (pacs028(restamped(first)), ["ACSC"]),
+        (pacs028(restamped(first), OrgnlUETR=first["PmtId"]["UETR"]), ["ACSC"]),
         (pacs028(renamed), ["RJCT AM05"]),
         (pacs028(first, OrgnlEndToEndId="E-2"), ["PDNG FF08"]),
         (pacs028(first, AccptncDtTm=None), ["PDNG CH21"]),
@@ -244,7 +244,7 @@ def test_a_question_about_a_payment_never_gets_a_returns_status(client: Client) 
         group = re.compile(b"<ns0:OrgnlGrpInf>.*</ns0:OrgnlGrpInf>", re.DOTALL)
         assert first_status(client, question) == "PDNG"
         assert first_status(client, group.sub(b"", question)) == "PDNG"
-        assert statuses(client, question.replace(b">pacs.008", b">pacs.004")) == [expected]
+        assert statuses(client, exact.replace(b">pacs.008", b">pacs.004")) == [expected]
         assert statuses(client, group.sub(b"", exact)) == [expected]
 
 

@@ -105,9 +105,9 @@ pub use resumes::Remembered;
 pub use seen::Seen;
 pub use snapshots::{Snapshot, Unrestored};
 pub use statements::{
-    Balances, CURSOR_STEP, Copies, Flow, Horizon, ListedAccount, Mark, MatrixRow, Order, Page,
-    Period, PeriodStatement, Positions, Selection, Shelf, Statements, Step, Walk, check_opened,
-    cursor_of,
+    Balances, CURSOR_STEP, Copies, EarlierDates, Flow, Horizon, ListedAccount, Mark, MatrixRow,
+    Order, Page, Period, PeriodStatement, Positions, Selection, Shelf, Statements, Step, Walk,
+    check_opened, cursor_of,
 };
 pub use tallyport_net::{Clock, Credentials, TokioClock, unix_ms};
 pub use undated::{Fate, KeyRecord, KeyRefusal, Standing, UndatedKey};

@@ -122,14 +122,27 @@ pub(super) fn is_credible(date_ms: u64, own_ms: u64) -> bool {
 }
 
 impl Client {
-    /// A cooperative's calendar as of a statement's block, by all that a quorum knows. It is that of its first shard,
-    /// since no cooperative moves before format 3.
+    /// A cooperative's calendar as of a statement's block.
     pub(super) async fn calendar(
         &self,
         cooperative: CooperativeId,
-        &Statement { mut height, time_ms, switch, ref departures, .. }: &Statement,
+        count: &Statement,
         own_ms: u64,
     ) -> Result<Calendar, Error> {
+        let read = |jumps: &[&Jump]| match count.switch {
+            Some(switch) => Calendar::frozen(jumps, switch.date_ms),
+            None => Calendar::new(jumps, count.time_ms, own_ms),
+        };
+        self.with_first_jumps(cooperative, count, read).await
+    }
+
+    /// Reads all the jumps that a quorum knows of a cooperative's first shard, which it cannot have left before format 3.
+    pub(super) async fn with_first_jumps<T>(
+        &self,
+        cooperative: CooperativeId,
+        &Statement { mut height, ref departures, .. }: &Statement,
+        read: impl FnOnce(&[&Jump]) -> T,
+    ) -> Result<T, Error> {
         let shard = self.network().stays(cooperative)[0].shard;
         if !departures.is_empty() {
             height = match self.latest(shard).filter(|it| it.header.has_format_3()) {
@@ -137,10 +150,6 @@ impl Client {
                 None => self.pulse(shard).await?.height,
             };
         }
-        let read = |jumps: &[&Jump]| match switch {
-            Some(switch) => Calendar::frozen(jumps, switch.date_ms),
-            None => Calendar::new(jumps, time_ms, own_ms),
-        };
         self.with_jumps(shard, height, read).await
     }
 

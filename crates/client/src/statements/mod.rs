@@ -25,6 +25,7 @@ mod balances;
 mod calendar;
 mod cursors;
 mod dates;
+mod earlier;
 mod index;
 mod latest;
 mod marks;
@@ -54,6 +55,7 @@ use self::{
 pub use self::{
     balances::{Balances, ListedAccount},
     cursors::{CURSOR_STEP, cursor_of},
+    earlier::EarlierDates,
     marks::Mark,
     matrix::MatrixRow,
     periods::{Period, PeriodStatement, check_opened},

@@ -12,8 +12,8 @@ use std::sync::Arc;
 
 use tallyport_client::{self as client, IdempotencyKey};
 use tallyport_protocol::{
-    Action, Entry, Exponent, Once, OnceRecord, OnceState, OnceTable, Outcome, Request, RequestId,
-    RequestKey, Transfer, Void,
+    Action, Entry, Exponent, Once, OnceName, OnceRecord, OnceState, OnceTable, Outcome, Request,
+    RequestId, RequestKey, Transfer, Void,
 };
 
 use super::{
@@ -46,6 +46,7 @@ pub struct Call<'a> {
 #[derive(Clone, Copy)]
 pub struct Sending<'a> {
     pub names: &'a [Name],
+    pub uetr: Option<OnceName>,
     /// The id that its key makes.
     pub own: Option<RequestId>,
     /// Its own time, or else the shard's date.
@@ -57,7 +58,7 @@ pub struct Sending<'a> {
 impl Call<'_> {
     /// Answers a payment or a return.
     pub async fn judge(&self, transaction: &Transaction) -> Result<Verdict, Refusal> {
-        let Transaction { carried, names, key, order, fault, .. } = transaction;
+        let Transaction { carried, names, uetr, key, order, fault, .. } = transaction;
         let own = key.as_ref().ok().map(IdempotencyKey::id);
         let transfer = match order {
             Ok(Order::Pay(transfer)) => {
@@ -83,7 +84,8 @@ impl Call<'_> {
             Some(own) => own.time_ms(),
             None => self.in_time(self.gateway.dispatcher.date_ms()).await?,
         };
-        let it = Sending { names, own, time_ms, transfer: transfer.as_ref().ok(), fault };
+        let uetr = uetr.as_ref().map(Name::hash);
+        let it = Sending { names, uetr, own, time_ms, transfer: transfer.as_ref().ok(), fault };
         let verdict = match register::judge(self, transaction, it).await? {
             Some(verdict) => verdict,
             None => match self.hindrance(it).await {
@@ -95,33 +97,6 @@ impl Call<'_> {
             },
         };
         Ok(verdict.told_to(it.transfer, fault))
-    }
-
-    /// Answers a pacs.028.
-    pub async fn answer(&self, question: &Transaction) -> Result<Verdict, Refusal> {
-        let Transaction { carried, names, key, order, fault, .. } = question;
-        let own = match (key, order, fault) {
-            (Err(fault), ..) | (_, Err(fault), _) | (.., Some(fault)) => {
-                return Ok(Status::Pending.because(fault.clone()));
-            }
-            (Ok(key), ..) => key.id(),
-        };
-        let dispatcher = &self.gateway.dispatcher;
-        dispatcher
-            .in_time(self.deadline, dispatcher.client.pulse_of(dispatcher.cooperative))
-            .await??;
-        // A `TxId` and an `RtrId` may be alike. If a question does not say which it has, only its very key does.
-        let kind = carried.asks_of_return().map(usize::from);
-        let names = kind.map_or(&names[..], |it| &names[it..=it]);
-        let it =
-            Sending { names, own: Some(own), time_ms: own.time_ms(), transfer: None, fault: None };
-        let verdict = match register::answer(self, question, it).await? {
-            Some(verdict) => verdict,
-            None => self.standing(it, kind.is_some()).await?.unwrap_or_else(Verdict::undecided),
-        };
-        let check = |transfer: &Transfer| check_end_to_end(carried, &transfer.end_to_end).err();
-        let fault = verdict.transfer.as_ref().and_then(check);
-        Ok(fault.map_or(verdict, |fault| Status::Pending.because(fault)))
     }
 
     /// Why a transaction must neither be sent nor take its names, if that is so.
@@ -168,7 +143,7 @@ impl Call<'_> {
                 record.request.once.as_ref().is_some_and(|it| it.keys().eq(once.keys()));
             match record.outcome() {
                 Some(Outcome::Void(Void::Held { holder })) if has_its_names => {
-                    return self.of_either_holder(holder, it).await;
+                    return self.of_either_holder(holder, &it.names[0], it).await;
                 }
                 Some(Outcome::Void(_)) => {}
                 Some(_) if !has_its_names => {}
@@ -194,7 +169,9 @@ impl Call<'_> {
                  once the council has raised that limit, or older keys have lapsed",
             ),
             (_, Some(paid)) => self.verdict(paid),
-            (Some(Void::Held { holder }), _) => self.of_either_holder(holder, it).await?,
+            (Some(Void::Held { holder }), _) => {
+                self.of_either_holder(holder, &it.names[0], it).await?
+            }
             (Some(_), _) => {
                 let its = Sending { names: &it.names[..1], ..it };
                 self.standing(its, true).await?.unwrap_or_else(Verdict::forgotten)
@@ -248,7 +225,11 @@ impl Call<'_> {
 
     /// How a transaction stands, if the ledger knows it. This writes nothing. Any of its names may be the one that it is
     /// known by, and unless it `is_named` for certain, only its very key counts.
-    async fn standing(&self, it: Sending<'_>, is_named: bool) -> Result<Option<Verdict>, Refusal> {
+    pub async fn standing(
+        &self,
+        it: Sending<'_>,
+        is_named: bool,
+    ) -> Result<Option<Verdict>, Refusal> {
         let dispatcher = &self.gateway.dispatcher;
         let is_old = |date_ms| it.time_ms + PERIOD_MS <= date_ms;
         let mut without_names = None;
@@ -265,7 +246,7 @@ impl Call<'_> {
                 let name = once.and_then(|once| it.names.iter().find(|it| it.hash() == once.name));
                 match (name, record.outcome()) {
                     (Some(name), Some(Outcome::Void(Void::Held { holder }))) => {
-                        return self.of_holder(holder, name, it).await.map(Some);
+                        return self.of_either_holder(holder, name, it).await.map(Some);
                     }
                     (_, Some(Outcome::Void(_))) => {}
                     (Some(_), _) => return Ok(Some(self.verdict(&record))),
@@ -283,13 +264,13 @@ impl Call<'_> {
             return Ok(Some(verdict));
         }
         for name in it.names {
-            let (record, date_ms) = self.record_of(name).await?;
+            let (record, date_ms) = self.record_of(name.hash()).await?;
             // Its name may have a new use by now.
             if is_old(date_ms) {
                 return Ok(Some(without_names.unwrap_or_else(Verdict::forgotten)));
             }
             if let Some(record) = record.filter(|found| is_named || Some(found.holder) == it.own) {
-                return self.of_holder(record.holder, name, it).await.map(Some);
+                return self.of_either_holder(record.holder, name, it).await.map(Some);
             }
         }
         Ok(None)
@@ -299,10 +280,11 @@ impl Call<'_> {
     async fn of_either_holder(
         &self,
         holder: RequestId,
+        name: &Name,
         it: Sending<'_>,
     ) -> Result<Verdict, Refusal> {
-        let verdict = self.of_holder(holder, &it.names[0], it).await?;
-        if let (Status::Rejected, Some(uetr)) = (verdict.status, it.names.get(1))
+        let verdict = self.of_holder(holder, name.hash(), it).await?;
+        if let (Status::Rejected, Some(uetr)) = (verdict.status, it.uetr)
             && let (Some(record), _) = self.record_of(uetr).await?
             && record.holder != holder
         {
@@ -318,14 +300,14 @@ impl Call<'_> {
     pub async fn of_holder(
         &self,
         holder: RequestId,
-        name: &Name,
+        name: OnceName,
         it: Sending<'_>,
     ) -> Result<Verdict, Refusal> {
         let (verdict, is_copy) = if self.gateway.dispatcher.network().predates(holder) {
             self.inherited(holder, name, it).await?
         } else {
             let record = self.find(holder).await?.ok_or_else(|| self.unavailable())?;
-            let has_name = record.request.once.as_ref().is_some_and(|once| name.is_in(once));
+            let has_name = names::has(&record.request, name);
             match Pointer::of(&record.request) {
                 None => (self.verdict(&record), has_name),
                 Some(Pointer { to, is_copy }) => (
@@ -344,13 +326,13 @@ impl Call<'_> {
     async fn inherited(
         &self,
         holder: RequestId,
-        name: &Name,
+        name: OnceName,
         it: Sending<'_>,
     ) -> Result<(Verdict, bool), Refusal> {
         let has_state = |it: &OnceRecord| it.holder == holder && it.state != OnceState::Alias;
         let mut record = self.record_of(name).await?.0.filter(has_state);
         let has_name = record.is_some();
-        if let (None, Some(uetr)) = (record, it.names.get(1)) {
+        if let (None, Some(uetr)) = (record, it.uetr) {
             record = self.record_of(uetr).await?.0.filter(has_state);
         }
         let request =
@@ -380,9 +362,9 @@ impl Call<'_> {
     }
 
     /// A name's record, and the date of the block that has it.
-    async fn record_of(&self, name: &Name) -> Result<(Option<OnceRecord>, u64), Refusal> {
+    pub async fn record_of(&self, name: OnceName) -> Result<(Option<OnceRecord>, u64), Refusal> {
         let dispatcher = &self.gateway.dispatcher;
-        let key = name.hash().line(0);
+        let key = name.line(0);
         let question =
             dispatcher.client.once_record(dispatcher.cooperative, OnceTable::Payments, key);
         let found = dispatcher.in_time(self.deadline, question).await??;
@@ -441,7 +423,7 @@ fn returning(
 }
 
 /// Fails if a message is about another payment than the one that was found.
-fn check_end_to_end(carried: &Carried, found: &str) -> Read<()> {
+pub fn check_end_to_end(carried: &Carried, found: &str) -> Read<()> {
     let found = xml::legal(&end_to_end(found));
     let is_same = carried.end_to_end.as_ref().is_none_or(|it| *it == found);
     WRONG_END_TO_END.unless(is_same, format_args!("that payment's EndToEndId is {found}"))

@@ -39,6 +39,8 @@ pub struct Transaction {
     pub carried: Carried,
     /// Its `TxId` or `RtrId`, and then its `UETR`, as far as it has them. A question has its id as each of the first two.
     pub names: Vec<Name>,
+    /// That `UETR`, or a question's `OrgnlUETR`.
+    pub uetr: Option<Name>,
     pub key: Read<IdempotencyKey>,
     pub order: Read<Order>,
     /// A payment's accounts, amount and end-to-end id, whatever else is wrong with its order.
@@ -196,8 +198,11 @@ impl Reader<'_> {
             RETURNS => ("SttlmTmIndctn/DbtDtTm", "RtrId", Some("RtrdIntrBkSttlmAmt")),
             _ => ("AccptncDtTm", "OrgnlTxId", None),
         };
-        let (names, written) =
-            (names(name, it, id), amount.and_then(|path| number(it.peek(path)?)));
+        let uetr = it.peek(if name == PAYMENTS { "PmtId/UETR" } else { "OrgnlUETR" });
+        let uetr =
+            uetr.filter(|_| name != RETURNS).and_then(|it| it.parse().ok()).map(Name::of_uetr);
+        let names = names(name, it.peek(id), uetr.clone());
+        let written = amount.and_then(|path| number(it.peek(path)?));
         let key = key(it, time, id, &mut carried);
         let money = amount.map(|path| it.need(path, |it, path| it.money(path, self.currency)));
         let legs = money.clone().and_then(|money| self.legs(it.clone(), money).ok());
@@ -219,7 +224,7 @@ impl Reader<'_> {
             it.finish()
         };
         let fault = check_rest().err();
-        Transaction { carried, names, key, order, legs, fault, amount: written }
+        Transaction { carried, names, uetr, key, order, legs, fault, amount: written }
     }
 
     fn payment(self, it: &mut Element, amount: Read<Amount>, carried: &mut Carried) -> Read<Order> {
@@ -308,11 +313,10 @@ fn key(it: &mut Element, time: &str, id: &str, carried: &mut Carried) -> Read<Id
 }
 
 /// They are read however they are spelled, since a faulty copy must still be known for one.
-fn names(message: &str, it: &Element, id: &str) -> Vec<Name> {
-    let id = it.peek(id).filter(|id| !id.is_empty());
-    let uetr = it.peek("PmtId/UETR").and_then(|it| it.parse().ok());
+fn names(message: &str, id: Option<&str>, uetr: Option<Name>) -> Vec<Name> {
+    let id = id.filter(|id| !id.is_empty());
     let names = match message {
-        PAYMENTS => [id.map(Name::of_payment), uetr.map(Name::of_uetr)],
+        PAYMENTS => [id.map(Name::of_payment), uetr],
         RETURNS => [id.map(Name::of_return), None],
         _ => [id.map(Name::of_payment), id.map(Name::of_return)],
     };

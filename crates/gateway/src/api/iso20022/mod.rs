@@ -6,6 +6,7 @@
 //! | `passed_over.rs` | Which elements are taken, and have no effect |
 //! | `names.rs` | A transaction's once-keys |
 //! | `judging.rs`, `verdict.rs` | Which status a transaction gets |
+//! | `questions.rs` | Which status a pacs.028 gets |
 //! | `stand_ins.rs` | What holds the keys of one that is not sent |
 //! | `register/` | What takes the place of once-keys in format 2, and is read for five days after it |
 //! | `report.rs` | pacs.002 |
@@ -18,6 +19,7 @@ mod judging;
 mod messages;
 mod names;
 mod passed_over;
+mod questions;
 mod reasons;
 mod register;
 mod report;

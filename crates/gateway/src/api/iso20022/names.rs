@@ -2,7 +2,7 @@
 //!
 //! Changing any hash here would let a transaction that has paid pay again.
 
-use tallyport_protocol::{Once, OnceName, OnceTable, RequestId, Transfer};
+use tallyport_protocol::{Once, OnceName, OnceTable, Request, RequestId, Transfer};
 
 /// How long a name has one outcome.
 pub const PERIOD_MS: u64 = 5 * 24 * 3_600_000;
@@ -40,11 +40,12 @@ impl Name {
     pub fn hash(&self) -> OnceName {
         OnceName::of(&("ISO 20022", self.element, &self.text))
     }
+}
 
-    /// Whether a request came with this name.
-    pub fn is_in(&self, once: &Once) -> bool {
-        once.table == OnceTable::Payments && once.keys().any(|it| it.name == self.hash())
-    }
+/// Whether a request came with this name.
+pub fn has(request: &Request, name: OnceName) -> bool {
+    let once = request.once.as_deref().filter(|it| it.table == OnceTable::Payments);
+    once.is_some_and(|once| once.keys().any(|it| it.name == name))
 }
 
 /// The once-key of a transaction with one or two names and this time.

@@ -129,6 +129,22 @@ pub async fn answer(
     Ok(Some(if is_of_its_kind(&verdict) { verdict } else { verdict.told_to_another() }))
 }
 
+/// What a transaction is told that is known by this name alone, if the register has that.
+pub async fn of_name(
+    call: &Call<'_>,
+    name: &Name,
+    time_ms: u64,
+) -> Result<Option<Verdict>, Refusal> {
+    let register = &call.gateway.register;
+    if register.is_over_at(time_ms) {
+        return Ok(None);
+    }
+    match call.in_time(register.find(std::slice::from_ref(name))).await?.filings[0] {
+        Some(filing) => call.report(filing).await.map(Some),
+        None => Ok(None),
+    }
+}
+
 impl Call<'_> {
     /// Whether an id is older than the register's period.
     fn is_old(&self, id: RequestId) -> bool {
@@ -215,7 +231,7 @@ impl Call<'_> {
         match self.point(&lacking, pointer, self.gateway.dispatcher.date_ms().await?).await? {
             None => {}
             Some(Void::Held { holder }) => {
-                let verdict = self.of_holder(holder, &lacking[0], it).await?;
+                let verdict = self.of_holder(holder, lacking[0].hash(), it).await?;
                 if let Some(other) = verdict.request.filter(|it| it.id != pointer.to)
                     && verdict.status != Status::Rejected
                 {

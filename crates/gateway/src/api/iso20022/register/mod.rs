@@ -1,6 +1,6 @@
 //! Which request each `TxId`, `RtrId` and `UETR` of the last five days stands for, in format 2.
 //!
-//! Format 3 has once-keys. The switch to it closes the register, which is then read for five more days. A release that
+//! Format 3 has once-keys. The switch to it closes the register, which is then read for five days beyond its furthest date. A release that
 //! needs format 3 can delete this folder, with the calls of its three functions.
 //!
 //! The ledger decides an id once, but an id has a time, and those names have none. So before a transaction is
@@ -13,6 +13,8 @@
 //!   At most one of those copies [counts](Minute::admit).
 //! - **Nothing to lose.** What a gateway has, in memory and [on disk](minutes), is a copy. It follows the log from
 //!   its first message of ISO 20022 on, and reads all again if the shard's date steps back or the shard resumes.
+//! - **Wrong dates.** Pages may be dated ahead of the present, and of the switch. So the five days before each
+//!   [peak](EarlierDates) of the date are read too.
 
 mod judging;
 mod minutes;
@@ -24,23 +26,20 @@ use std::{
     collections::{BTreeMap, BTreeSet, btree_map::Entry},
     iter, mem,
     path::Path,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicU64, Ordering::SeqCst},
-    },
+    sync::{Arc, OnceLock},
     time::Duration,
 };
 
 use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
-use tallyport_client::{Client, Decided, Error};
+use tallyport_client::{Client, Decided, EarlierDates, Error, Statement};
 use tallyport_protocol::{CooperativeId, Digest, Era, RequestId, RequestKey, ShardId};
 use tokio::{
     sync::{mpsc, oneshot},
     time::{sleep, timeout},
 };
 
-pub(super) use self::judging::{answer, judge};
+pub(super) use self::judging::{answer, judge, of_name};
 pub use self::traffic::count_iso_keys;
 use self::{
     minutes::{Minute, Minutes, Sheet},
@@ -53,6 +52,7 @@ use crate::{
     dispatcher::{Dispatcher, Refusal},
 };
 
+/// A replica of 0.2.0 notes no step back, and a rejection leaves no entry to show one. So this much is read ahead after any.
 const DAY_MINUTES: u64 = 24 * 60;
 
 /// A name's period, and the time that an outcome may take after its filing.
@@ -82,11 +82,11 @@ pub struct Register {
     questions: OnceLock<mpsc::Sender<Question>>,
     unfiled: Unfiled,
     early_ids: EarlyIds,
-    closed_ms: ClosedMs,
+    closed: Closed,
 }
 
-/// The date of the shard's switch to format 3, or `u64::MAX` until the clerk has seen that.
-type ClosedMs = Arc<AtomicU64>;
+/// How far format 2 has gone, once the clerk has seen its end.
+type Closed = Arc<Mutex<Option<EarlierDates>>>;
 
 /// What the register has of some names.
 struct Found {
@@ -118,11 +118,10 @@ struct Question {
 impl Register {
     pub fn new(dispatcher: &Dispatcher, folder: &Path) -> Self {
         let Dispatcher { cooperative, ref client, .. } = *dispatcher;
-        let (questions, unfiled, early_ids) = Default::default();
+        let (questions, unfiled, early_ids, closed) = Default::default();
         let ledger = Ledger { client: client.clone(), cooperative };
-        let (folder_name, closed_ms) = (folder.into(), Arc::new(u64::MAX.into()));
         let register =
-            Self { ledger, folder: folder_name, questions, unfiled, early_ids, closed_ms };
+            Self { ledger, folder: folder.into(), questions, unfiled, early_ids, closed };
         if folder.exists() {
             register.clerk();
         }
@@ -131,8 +130,9 @@ impl Register {
 
     /// Whether it has nothing to say of a transaction with this time.
     fn is_over_at(&self, time_ms: u64) -> bool {
+        let oldest_ms = time_ms.saturating_sub((KEPT_MINUTES + 1) * MINUTE_MS);
         self.ledger.client.network().first().has_format_3()
-            || time_ms.saturating_sub((KEPT_MINUTES + 1) * MINUTE_MS) > self.closed_ms.load(SeqCst)
+            || self.closed.lock().as_ref().is_some_and(|it| it.furthest_ms() < oldest_ms)
     }
 
     /// Whether the gateway has seen the switch. Only [`Found::is_closed`] says that every page has been read.
@@ -154,9 +154,13 @@ impl Register {
         self.early_ids.lock().is_some()
     }
 
-    /// Whether a young register lacks this id, and it is not from the time of once-keys.
-    fn may_be_unfiled(&self, id: RequestId) -> bool {
-        id.time_ms().saturating_sub(MINUTE_MS) <= self.closed_ms.load(SeqCst)
+    /// Whether a young register lacks a debit's id, and format 2 has made that debit, or can have held it at the switch.
+    fn may_be_unfiled(&self, debit: &tallyport_protocol::Entry) -> bool {
+        let id = debit.key.id;
+        let is_earlier = |it: &EarlierDates| {
+            debit.number <= it.entries || id.time_ms().saturating_sub(MINUTE_MS) <= it.furthest_ms()
+        };
+        self.closed.lock().as_ref().is_none_or(is_earlier)
             && !self.early_ids.lock().as_ref().is_some_and(|ids| ids.contains(&id))
     }
 
@@ -166,8 +170,8 @@ impl Register {
             let (sender, questions) = mpsc::channel(TRANSFERS);
             let (ledger, early_ids) = (self.ledger.clone(), self.early_ids.clone());
             let (folder, copy) = (self.folder.clone(), Transcript::default());
-            let closed_ms = self.closed_ms.clone();
-            tokio::spawn(Clerk { ledger, folder, early_ids, closed_ms, copy }.run(questions));
+            let (closed, dates) = (self.closed.clone(), None);
+            tokio::spawn(Clerk { ledger, folder, early_ids, closed, dates, copy }.run(questions));
             sender
         })
     }
@@ -187,9 +191,14 @@ struct Clerk {
     ledger: Ledger,
     folder: Arc<Path>,
     early_ids: EarlyIds,
-    closed_ms: ClosedMs,
+    closed: Closed,
+    /// The latest reading of the dates, with all that it depends on.
+    dates: Option<(Epoch, EarlierDates)>,
     copy: Transcript,
 }
+
+/// The shard's last resume, and its era for as long as it is in format 2.
+type Epoch = (Option<Digest>, Option<Era>);
 
 /// What has been read.
 #[derive(Default)]
@@ -307,13 +316,16 @@ impl Clerk {
         let block = client.statement(*cooperative, u64::MAX).await?;
         let (present, under) = (block.time_ms / MINUTE_MS, Some((block.era, resume)));
         let oldest = present.saturating_sub(KEPT_MINUTES);
-        if let Some(switch) = block.switch {
-            self.closed_ms.store(switch.date_ms, SeqCst);
-            if switch.date_ms / MINUTE_MS < oldest {
-                (self.copy, *self.early_ids.lock()) = Default::default();
-                return Ok(true);
-            }
+        let dates = self.dates(&block, resume, oldest).await?;
+        *self.closed.lock() = block.switch.map(|_| dates.clone());
+        let last = block.switch.map_or(u64::MAX, |_| dates.furthest_ms() / MINUTE_MS);
+        if last < oldest {
+            (self.copy, *self.early_ids.lock()) = Default::default();
+            return Ok(true);
         }
+        let EarlierDates { mut peaks_ms, last_ms, .. } = dates;
+        let may_follow_a_peak = peaks_ms.iter().any(|it| it / MINUTE_MS >= oldest);
+        let Ledger { client, cooperative } = &self.ledger;
         let kept = Minutes::new(self.folder.clone(), &(client.network().id(), cooperative, under));
         let retained =
             present.saturating_sub(client.network().shortest_retention_ms(0) / MINUTE_MS);
@@ -321,9 +333,16 @@ impl Clerk {
             self.copy = Transcript::default();
             *self.early_ids.lock() = Some(BTreeSet::new());
             // The date has stepped back, so some pages may be dated ahead.
-            if block.era != Era::default() {
-                self.read(Place::first_of(present + 1), present + DAY_MINUTES, retained, None)
-                    .await?;
+            if block.era != Era::default() || !peaks_ms.is_empty() {
+                peaks_ms.push(block.time_ms + DAY_MINUTES * MINUTE_MS);
+            }
+            peaks_ms.push(last_ms);
+            peaks_ms.sort_unstable();
+            let mut read_until = present;
+            for peak in peaks_ms.into_iter().map(|it| it / MINUTE_MS) {
+                let first = (read_until + 1).max(peak.saturating_sub(KEPT_MINUTES));
+                self.read(Place::first_of(first), peak, retained, None).await?;
+                read_until = read_until.max(peak);
             }
             (self.copy.under, self.copy.next) = (under, Place::default());
         }
@@ -331,16 +350,41 @@ impl Clerk {
         while let Some(minute) = self.copy.by_minute.first_entry().filter(|it| *it.key() < oldest) {
             minute.remove().iter().for_each(|name| _ = self.copy.names.remove(name));
         }
-        self.read(self.copy.next.max(Place::first_of(oldest)), present, retained, Some(kept))
-            .await?;
+        // No page comes after the switch, so a closed register is read to its end once.
+        let from = self.copy.next.max(Place::first_of(oldest));
+        self.read(from, present.min(last.saturating_add(1)), retained, Some(kept)).await?;
+        if last < present {
+            self.copy.next = Place::first_of(last + 2);
+        }
         // The gateway may have learnt of a resume only by asking.
         if self.ledger.client.network().last_resume_of(self.ledger.cooperative) != resume {
             return Err(Error::Unavailable(self.ledger.shard()));
         }
-        if self.copy.first_minute.is_some_and(|first| first < oldest) {
+        // A first page with an old date may have been written under slow clocks, after the peak.
+        if self.copy.first_minute.is_some_and(|first| first < oldest) && !may_follow_a_peak {
             *self.early_ids.lock() = None;
         }
         Ok(block.switch.is_some())
+    }
+
+    /// The dates of format 2 as of a block, as far as they matter from the `oldest` minute on.
+    async fn dates(
+        &mut self,
+        block: &Statement,
+        resume: Option<Digest>,
+        oldest: u64,
+    ) -> Result<EarlierDates, Error> {
+        let epoch = (resume, block.switch.is_none().then_some(block.era));
+        if let Some((_, dates)) = self.dates.as_ref().filter(|it| it.0 == epoch) {
+            return Ok(dates.clone());
+        }
+        // No date of its first shard was beyond its departure, so that shard is not needed for ever.
+        if let Some(left) = block.departures.first().filter(|it| it.last_ms / MINUTE_MS < oldest) {
+            return Ok(EarlierDates { last_ms: left.last_ms, ..EarlierDates::default() });
+        }
+        let Ledger { client, cooperative } = &self.ledger;
+        let dates = client.statements(*cooperative, ())?.earlier_dates(block).await?;
+        Ok(self.dates.insert((epoch, dates)).1.clone())
     }
 
     /// With `kept`, every minute before the last is closed. No prune has reached any after `retained`.

@@ -37,6 +37,8 @@ pub struct Unfiled {
 struct Debits {
     /// The shard's last resume when they were read.
     resume: Option<Digest>,
+    /// The latest date before which any have been passed over.
+    since_ms: u64,
     cursor: u64,
     /// By payee, amount and end-to-end id.
     ids: HashMap<(Option<AccountId>, Amount, String), Vec<RequestId>>,
@@ -81,10 +83,12 @@ impl Unfiled {
         let account = self.account(payer.member);
         let debits = &mut *account.lock().await;
         let resume = gateway.dispatcher.network().last_resume_of(gateway.dispatcher.cooperative);
-        if debits.resume != resume {
+        let since_ms = date_ms.saturating_sub(KEPT_MINUTES * MINUTE_MS);
+        // If the date has stepped back, what was passed over may be in the period again.
+        if debits.resume != resume || since_ms + MINUTE_MS < debits.since_ms {
             *debits = Debits { resume, ..Debits::default() };
         }
-        let since_ms = date_ms.saturating_sub(KEPT_MINUTES * MINUTE_MS);
+        debits.since_ms = debits.since_ms.max(since_ms);
         while debits.cursor < latest {
             let dates_ms = since_ms..u64::MAX;
             let selection = Selection {
@@ -102,7 +106,7 @@ impl Unfiled {
                 page => page?,
             };
             for it in page.entries.iter().filter(|it| it.side == Side::Debit) {
-                if gateway.register.may_be_unfiled(it.key.id) {
+                if gateway.register.may_be_unfiled(it) {
                     let likeness = (it.other, it.amount, it.memo.end_to_end.clone());
                     debits.ids.entry(likeness).or_default().push(it.key.id);
                     self.noted.fetch_add(1, Relaxed);
