@@ -16,6 +16,9 @@ use crate::{
 /// More than a batch has beside its events.
 const ENVELOPE_BYTES: usize = 200;
 
+/// The most that an event has. Its names, which another cooperative chooses, are withheld if they would take it beyond this.
+const EVENT_BYTES: usize = 2_000;
+
 pub struct Message {
     pub id: String,
     pub body: Bytes,
@@ -88,7 +91,7 @@ impl Event {
         let identity = (network.id(), stream.of(own), entry.number, entry.key, entry.height);
         let time =
             i64::try_from(entry.time_ms).ok().and_then(|it| Timestamp::from_millisecond(it).ok());
-        Self {
+        let mut event = Self {
             id: id("evt", &encode(&identity)),
             r#type: stream.event_type(),
             timestamp: format!("{:.3}", time.unwrap_or(Timestamp::MAX)),
@@ -100,7 +103,15 @@ impl Event {
                     Data::Notice(Notice::new(network, own, &notice))
                 }
             },
+        };
+        let has_names = |it: &Entry| it.payer_name.is_some() || it.payee_name.is_some();
+        if matches!(&event.data, Data::Entry(it) if has_names(it))
+            && event.to_json().len() > EVENT_BYTES
+            && let Data::Entry(entry) = &mut event.data
+        {
+            (entry.payer_name, entry.payee_name, entry.names_sealed) = (None, None, Some(true));
         }
+        event
     }
 
     fn to_json(&self) -> Vec<u8> {
