@@ -21,7 +21,7 @@ mod tenants;
 #[cfg(test)]
 mod tests;
 mod tls;
-mod unsent;
+pub(crate) mod unsent;
 
 use std::{convert::Infallible, io, net, pin::pin, sync::Arc, time::Duration};
 

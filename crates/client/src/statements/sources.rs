@@ -38,6 +38,9 @@ const FILLING_TIME: Duration = Duration::from_secs(2);
 /// client's feed needs some of those.
 const READS: usize = 4;
 
+/// The most that [`Sources::many`] gives.
+pub(super) const MANY_ENTRIES: u64 = READS as u64 * RUN_ENTRIES;
+
 /// A read that has taken this long is no longer counted.
 const SLOW_READ: Duration = Duration::from_millis(500);
 

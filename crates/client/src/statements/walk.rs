@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use tallyport_protocol::Entry;
 
-use super::{Copies, Statements, Step, account::Trail};
+use super::{Copies, Statements, Step, account::Trail, sources::MANY_ENTRIES};
 use crate::Error;
 
 /// How many of an account's entries are taken from the copies at once.
@@ -23,6 +23,11 @@ impl Walk {
     /// `last` is the number of the member's latest entry.
     pub(super) fn of_member(member: u64, last: u64, cursors: Range<u64>) -> Self {
         Self { cursors, trail: Some(Trail::for_walk(member, last)) }
+    }
+
+    /// The most entries that its next step can read.
+    pub fn most_in_a_step(&self) -> u64 {
+        self.cursors.end.saturating_sub(self.cursors.start).min(MANY_ENTRIES)
     }
 
     /// Whether it has given every entry.

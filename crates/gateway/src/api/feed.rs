@@ -3,7 +3,7 @@
 use std::{convert::Infallible, sync::Arc, time::Duration};
 
 use axum::{
-    Json,
+    Extension, Json,
     http::HeaderMap,
     response::{
         IntoResponse, Response, Sse,
@@ -24,7 +24,12 @@ use super::{
     input::Query,
     problem::{Answer, Kind},
 };
-use crate::{Gateway, entries::Progress, knowledge::Knowledge};
+use crate::{
+    Gateway,
+    entries::Progress,
+    knowledge::Knowledge,
+    server::unsent::{Backlog, Charge},
+};
 
 /// The most entries that are held in memory for a slow reader.
 const BATCH_ENTRIES: u64 = 1_000;
@@ -70,6 +75,7 @@ enum Start {
 )]
 pub async fn follow_feed(
     gateway: Shared,
+    Extension(backlog): Extension<Backlog>,
     headers: HeaderMap,
     Query(Beginning { after, start }): Query<Beginning>,
     Query(fields): Query<Fields>,
@@ -82,7 +88,7 @@ pub async fn follow_feed(
         false => given.unwrap_or(0),
     };
     let is_behind = check_cursor(&gateway, cursor).await? < latest;
-    let mut reader = Reader { gateway: gateway.0, fields, cursor };
+    let mut reader = Reader { gateway: gateway.0, fields, cursor, backlog, charge: None };
     let first = if is_behind { reader.next_batch().await? } else { Vec::new() };
 
     // A reader that loses its connection before any entry must still resume from the right place.
@@ -157,6 +163,9 @@ struct Reader {
     gateway: Arc<Gateway>,
     fields: Fields,
     cursor: u64,
+    backlog: Backlog,
+    /// That of its latest batch, until the last of those events has been taken.
+    charge: Option<Arc<Charge>>,
 }
 
 impl Reader {
@@ -179,12 +188,18 @@ impl Reader {
 
     async fn next_batch(&mut self) -> Result<Vec<Event>, client::Error> {
         let Knowledge { network, entries, .. } = &*self.gateway.known();
+        self.charge = None;
         let read = async {
             let after = entries.statements.number(self.cursor).await?;
             let latest = entries.reaches(after + 1).await;
-            entries.statements.consecutive(after, latest.min(after + BATCH_ENTRIES)).await
+            let (count, charge) = self.backlog.take_entries((latest - after).min(BATCH_ENTRIES));
+            Ok::<_, client::Error>((
+                entries.statements.consecutive(after, after + count).await?,
+                charge,
+            ))
         };
-        let batch = self.gateway.client().unless_resumed(network, read).await??;
+        let (batch, charge) = self.gateway.client().unless_resumed(network, read).await??;
+        self.charge = Some(charge);
         let batch = self.gateway.names.open(network, batch).await;
         let event = |entry| {
             let entry = self.fields.show(network, entry);
@@ -192,6 +207,9 @@ impl Reader {
             let event = Event::default().event("entry").id(entry.cursor.to_string());
             event.json_data(entry).expect("it has only what JSON can carry")
         };
-        Ok(batch.into_iter().map(event).collect())
+        // Collecting would keep the entries' larger allocation.
+        let mut events = Vec::with_capacity(batch.len());
+        events.extend(batch.into_iter().map(event));
+        Ok(events)
     }
 }

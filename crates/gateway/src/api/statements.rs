@@ -10,6 +10,7 @@
 use std::{io, ops::Range, sync::Arc, time::Duration};
 
 use axum::{
+    Extension,
     body::Body,
     http::header::{CONTENT_LENGTH, CONTENT_TYPE},
     response::{IntoResponse, Response},
@@ -18,7 +19,7 @@ use futures::{FutureExt, Stream, StreamExt, TryStreamExt, stream};
 use serde::Deserialize;
 use tallyport_client::{Selection, Walk, check_opened};
 use tallyport_protocol::{AccountId, Network};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 use utoipa::IntoParams;
 
 use super::{
@@ -32,7 +33,11 @@ use super::{
     shapes::AccountNumber,
     spreadsheet,
 };
-use crate::{Gateway, NameKeys, Opened, knowledge::Knowledge};
+use crate::{
+    Gateway, NameKeys, Opened,
+    knowledge::Knowledge,
+    server::unsent::{Backlog, no_room},
+};
 
 /// The last line of a file that cannot be finished, for a reader that ignores its length. Its quote is
 /// never closed, and it is shorter than any entry's line.
@@ -40,6 +45,9 @@ const CUT_SHORT: &str = "\"THIS STATEMENT IS CUT SHORT";
 
 /// How long that line is given to leave. Breaking a connection drops what has yet to be written.
 const FAREWELL: Duration = Duration::from_secs(1);
+
+/// How long a file that has not begun waits for room for its next lines. One that has begun waits for as long as it takes.
+const ROOM_PATIENCE: Duration = Duration::from_secs(15);
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
@@ -98,13 +106,14 @@ struct Contents {
 )]
 pub async fn export_statement(
     gateway: Shared,
+    Extension(backlog): Extension<Backlog>,
     Path(AccountNumber(account)): Path<AccountNumber>,
     Query(period): Query<Period>,
     Query(fields): Query<Fields>,
     Query(columns): Query<Columns>,
     _: Fresh,
 ) -> Answer<Response> {
-    export(gateway.0, Some(account), period, fields, columns).await
+    export(gateway.0, backlog, Some(account), period, fields, columns).await
 }
 
 /// Export the cooperative's statement
@@ -116,12 +125,13 @@ pub async fn export_statement(
 )]
 pub async fn export_cooperative_statement(
     gateway: Shared,
+    Extension(backlog): Extension<Backlog>,
     Query(period): Query<Period>,
     Query(fields): Query<Fields>,
     Query(columns): Query<Columns>,
     _: Fresh,
 ) -> Answer<Response> {
-    export(gateway.0, None, period, fields, columns).await
+    export(gateway.0, backlog, None, period, fields, columns).await
 }
 
 /// An account's balance at a cursor, or else the cooperative's total.
@@ -137,6 +147,7 @@ pub async fn balance_at(gateway: &Gateway, account: Option<AccountId>, cursor: u
 
 async fn export(
     gateway: Arc<Gateway>,
+    backlog: Backlog,
     account: Option<AccountId>,
     period: Period,
     fields: Fields,
@@ -145,8 +156,9 @@ async fn export(
     let keys = if party_names { Some(gateway.names.keys().await) } else { None };
     let contents = Contents::find(&gateway, account, period, fields, keys).await?;
     let measure = async |length, lines: Vec<u8>| Ok(length + lines.len());
-    let length = contents.clone().lines(gateway.clone()).try_fold(0, measure).await?;
-    let file = contents.lines(gateway).flat_map(|lines| match lines {
+    let lines = contents.clone().lines(gateway.clone(), backlog.clone(), ROOM_PATIENCE);
+    let length = lines.try_fold(0, measure).await?;
+    let file = contents.lines(gateway, backlog, Duration::MAX).flat_map(|lines| match lines {
         Ok(lines) => stream::iter([Ok(lines)]).left_stream(),
         Err(_) => {
             let breaking =
@@ -197,20 +209,32 @@ impl Contents {
         Ok(Self { known: gateway.known(), fields, keys, member, head, stretches, foot })
     }
 
-    /// The file, some thousands of lines at a time.
-    fn lines(self, gateway: Arc<Gateway>) -> impl Stream<Item = Answer<Vec<u8>>> {
+    /// The file, some thousands of lines at a time. Each step first waits for room in the backlog.
+    fn lines(
+        self,
+        gateway: Arc<Gateway>,
+        backlog: Backlog,
+        patience: Duration,
+    ) -> impl Stream<Item = Answer<Vec<u8>>> {
         let Self { known, fields, keys, member, head, stretches, foot } = self;
         let entries = stream::iter(stretches).flat_map(move |cursors| {
             let (gateway, known, keys) = (gateway.clone(), known.clone(), keys.clone());
+            let backlog = backlog.clone();
             stream::try_unfold(None, move |walk: Option<Walk>| {
                 let (gateway, known, cursors) = (gateway.clone(), known.clone(), cursors.clone());
-                let keys = keys.clone();
+                let (keys, backlog) = (keys.clone(), backlog.clone());
                 async move {
                     let (network, statements) = (&known.network, &known.entries.statements);
                     let read = async {
                         let mut walk = match walk {
                             Some(walk) => walk,
                             None => statements.walk(member, cursors).await?,
+                        };
+                        let room = timeout(patience, backlog.await_entries(walk.most_in_a_step()));
+                        let _room = if walk.is_over() {
+                            None
+                        } else {
+                            Some(room.await.map_err(|_| no_room())?)
                         };
                         let entries = statements.next(&mut walk).await?;
                         let entries = keys.clone().unwrap_or_default().open(network, entries).await;

@@ -88,10 +88,18 @@ impl Tenant {
     }
 
     /// Answers a call whose token has this scope.
-    pub(super) async fn answer(&self, scope: Scope, request: Request, outlet: Outlet) -> Response {
+    pub(super) async fn answer(
+        &self,
+        scope: Scope,
+        mut request: Request,
+        outlet: Outlet,
+    ) -> Response {
         let (backlog, is_safe) = (&self.backlogs[scope as usize], request.method().is_safe());
         if let Err(problem) = backlog.check() {
             return outlet.send(problem.into_response());
+        }
+        if is_safe {
+            request.extensions_mut().insert(backlog.clone());
         }
         let mark =
             request.headers().get(CALL_MARK).filter(|it| it.len() <= MAX_MARK_BYTES).cloned();

@@ -2,6 +2,7 @@
 //!
 //! - **Bytes.** Each counts in the [`Backlog`] of its token's holders. A long answer to a `GET` that does not fit
 //!   becomes a 429. Any other may report a payment, and is never replaced. If those fill twice the room, no call is taken.
+//! - **Entries** count from before they are read. A feed that finds little room takes only a few, and a file waits for its turn.
 //! - **Time.** An answer is handed over in slices. A connection whose [`Watch`] sees one wait for a minute is ended.
 //!
 //! Calls without a token have short answers and few places, and so need only the second.
@@ -26,7 +27,7 @@ use hyper::body::{Frame, SizeHint};
 use parking_lot::Mutex;
 use tokio::{
     io::{AsyncRead, AsyncWrite, ReadBuf},
-    time::{Instant, sleep_until},
+    time::{Instant, sleep, sleep_until},
 };
 
 use super::streams::{Step, StreamPlace};
@@ -37,6 +38,12 @@ const BACKLOG_BYTES: usize = 128 << 20;
 
 /// An answer of one slice is short, and the bounds on calls bound all of those.
 const SLICE_BYTES: usize = 16 << 10;
+
+/// What an entry takes while it is read and made into an event or a line.
+const ENTRY_BYTES: usize = 2 << 10;
+
+/// How often the first of those that wait for room looks again.
+const ROOM_PAUSE: Duration = Duration::from_millis(5);
 
 /// How much the kernel holds unsent. It would take megabytes, and hide a slow caller's progress until a third was read.
 #[cfg(target_os = "linux")]
@@ -53,20 +60,53 @@ const CLOSE_TICKS: usize = 6;
 
 /// How many bytes wait for the holders of one token.
 #[derive(Clone, Default)]
-pub struct Backlog(Arc<AtomicUsize>);
+pub struct Backlog(Arc<Tally>);
+
+#[derive(Default)]
+struct Tally {
+    bytes: AtomicUsize,
+    /// Whoever holds this is the next to get room.
+    queue: tokio::sync::Mutex<()>,
+}
 
 /// Some of those, until it is dropped.
-struct Charge(Backlog, usize);
+pub struct Charge(Backlog, usize);
 
 impl Backlog {
     /// Fails if no call may be taken.
     pub fn check(&self) -> Result<(), Problem> {
-        if self.0.load(Relaxed) > 2 * BACKLOG_BYTES { Err(no_room()) } else { Ok(()) }
+        if self.0.bytes.load(Relaxed) > 2 * BACKLOG_BYTES { Err(no_room()) } else { Ok(()) }
+    }
+
+    /// Room for as many entries as are `wanted`, while half of all the room is free, and otherwise for a few.
+    pub fn take_entries(&self, wanted: u64) -> (u64, Arc<Charge>) {
+        let few = wanted.min((SLICE_BYTES / ENTRY_BYTES) as u64);
+        let take = |count| {
+            Some((count, self.charge(count as usize * ENTRY_BYTES, BACKLOG_BYTES / 2).ok()?))
+        };
+        take(wanted).or_else(|| take(few)).expect("what is short always fits")
+    }
+
+    /// Room for this many entries, once those who asked earlier have had theirs.
+    pub async fn await_entries(&self, count: u64) -> Arc<Charge> {
+        let _first = self.0.queue.lock().await;
+        loop {
+            match self.charge(count as usize * ENTRY_BYTES, BACKLOG_BYTES) {
+                Ok(charge) => return charge,
+                Err(_) => sleep(ROOM_PAUSE).await,
+            }
+        }
+    }
+
+    /// Room for what is gone again before its thread serves another call.
+    pub fn borrow(&self, bytes: usize) -> Result<Arc<Charge>, Problem> {
+        self.charge(bytes, 2 * BACKLOG_BYTES)
     }
 
     /// What is short or alone always fits.
     fn charge(&self, bytes: usize, room: usize) -> Result<Arc<Charge>, Problem> {
-        let (before, charge) = (self.0.fetch_add(bytes, Relaxed), Charge(self.clone(), bytes));
+        let (before, charge) =
+            (self.0.bytes.fetch_add(bytes, Relaxed), Charge(self.clone(), bytes));
         let fits = bytes <= SLICE_BYTES || before == 0 || before + bytes <= room;
         fits.then(|| charge.into()).ok_or_else(no_room)
     }
@@ -74,11 +114,11 @@ impl Backlog {
 
 impl Drop for Charge {
     fn drop(&mut self) {
-        self.0.0.fetch_sub(self.1, Relaxed);
+        self.0.0.bytes.fetch_sub(self.1, Relaxed);
     }
 }
 
-fn no_room() -> Problem {
+pub fn no_room() -> Problem {
     Kind::Overloaded.because("this token's holders have left too many answers unread")
 }
 

@@ -1,6 +1,7 @@
 //! An account's statement, as a camt.053.
 
 use axum::{
+    Extension,
     http::header::CONTENT_TYPE,
     response::{IntoResponse, Response},
 };
@@ -23,13 +24,15 @@ use crate::api::{
     problem::Answer,
     shapes::{AccountNumber, File},
 };
-use crate::{Opened, PartyNames};
+use crate::{Opened, PartyNames, server::unsent::Backlog};
 
 const STATEMENT: Domain = Domain::new("tallyport iso 20022 statement");
 
 const SEALED: &str = "Its names are sealed, and this gateway cannot open them.";
 
-/// A statement is made in memory, where this many take about 110 MB.
+/// A statement is made in memory, where each of its entries takes about this much.
+const ENTRY_BYTES: usize = 11 << 10;
+
 const MAX_ENTRIES: usize = 10_000;
 
 #[derive(Deserialize, IntoParams)]
@@ -53,6 +56,7 @@ pub struct Dates {
 )]
 pub async fn export_camt053(
     gateway: Shared,
+    Extension(backlog): Extension<Backlog>,
     Path(AccountNumber(owner)): Path<AccountNumber>,
     Query(Dates { from_ms, before_ms }): Query<Dates>,
     _: Fresh,
@@ -86,6 +90,7 @@ pub async fn export_camt053(
         balance(kind, closing, last_ms, currency),
     ];
     let entries = gateway.names.open(gateway.client().network(), entries).await;
+    let _room = backlog.borrow(entries.len() * ENTRY_BYTES)?;
     let parts = heading
         .into_iter()
         .chain(entries.iter().map(|it| entry(gateway.client().network(), it, currency)));
