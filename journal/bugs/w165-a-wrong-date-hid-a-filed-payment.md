@@ -13,6 +13,8 @@ The new test showed more than the report. What had been rejected under the fast 
 **Fix.** `Statements::earlier_dates` gives the *peaks* of format 2: the dates from which the shard stepped back. The register reads the five days before each, and lasts until five days after the furthest. A debit is a candidate if its number is at most `Switch::earlier_entries`, or if format 2 had reached its id's time, and so could have held it at the switch.
 [The decision](../decisions/the-peaks-of-format-2.md) has the options.
 
+`lookup` had the same fault: after a switch under slow clocks it called a payroll's key too late. It now goes by the furthest date too.
+
 Two neighbours were found by reading, and have no test of their own. A first page that was written under slow clocks made the register seem older than five days, which ended the search of debits. And that search kept its place after a step back, although it had passed over debits that were in the period again.
 
 **Cost.** A shard that has never stepped back, and a cooperative that has never moved, pay nothing. Otherwise a gateway's first ISO message also asks a quorum for the jumps, reads one entry for each era, and makes up to 7,210 lookups for each peak that lies ahead.
@@ -20,4 +22,4 @@ For five days after a cooperative's first move, a gateway that starts needs the 
 
 **What is left.** A rejection leaves no entry, and a replica of 0.2.0 notes no jump. So a rejection is missed if only such replicas saw the step back, it was dated over a day ahead, and no entry followed it under that date. A leap forward of five days still frees the ids of format 2, since nothing tells it from an outage.
 
-**Test.** `clients/python/tests/test_iso20022_wrong_dates.py`. All four cases failed before the fix.
+**Test.** `clients/python/tests/test_iso20022_wrong_dates.py`. All four cases failed before the fix, as did `gateway::sought::a_switch_under_slow_clocks_does_not_make_a_payrolls_key_too_late`.

@@ -1,4 +1,4 @@
-"""A pacs.028 is never told `ACSC` of a transaction that only shares an id with one that has paid."""
+"""A pacs.028 is never told `ACSC` of a transaction that only shares an id with a paid one."""
 
 from collections.abc import Iterator
 from uuid import uuid4

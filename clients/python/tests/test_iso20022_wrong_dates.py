@@ -1,4 +1,4 @@
-"""What format 2 has decided keeps its outcome, whatever the dates of the payment and of the switch."""
+"""What format 2 has decided keeps its outcome, whatever the dates of a payment and the switch."""
 
 import shutil
 from pathlib import Path

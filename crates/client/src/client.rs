@@ -57,6 +57,7 @@ pub struct Client {
     bell: mpsc::Sender<()>,
     coalescer: Option<tcp::Coalescer>,
     setbacks: Setbacks,
+    rebuffs: tcp::Rebuffs,
 }
 
 impl Client {
@@ -138,7 +139,7 @@ impl Client {
         let timer = shared.clone();
         let writing = writer.map(|it| async move { it.run(&*timer.clock).await });
         let (bell, rung) = mpsc::channel(1);
-        let setbacks = links.setbacks();
+        let (setbacks, rebuffs) = (links.setbacks(), links.rebuffs());
         let driver = Driver {
             shared: shared.clone(),
             links,
@@ -148,6 +149,7 @@ impl Client {
         };
         let client = Self {
             setbacks,
+            rebuffs,
             network,
             rights: credentials.rights().into(),
             secrets: Arc::new(credentials.into()),
@@ -271,6 +273,11 @@ impl Client {
         }
         self.setbacks.refused(WINDOW_FULL, 1);
         Err(Error::Refused)
+    }
+
+    /// Whether a quorum of a shard is up, and keeps turning this client away. Nothing that it sends there can then arrive.
+    pub fn is_turned_away_by(&self, shard: ShardId) -> bool {
+        self.rebuffs.count(shard) >= tallyport_protocol::QUORUM
     }
 
     /// What it has refused, and what its links have dropped or deferred. Its user may count its own refusals there too.

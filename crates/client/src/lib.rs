@@ -94,7 +94,7 @@ pub use error::Error;
 pub use feed::Feed;
 pub use heights::Heights;
 pub use keeping::Keeper;
-pub use key::{IdempotencyKey, Key, KeyError};
+pub use key::{IdempotencyKey, Key, KeyError, Sought};
 pub use loads::{CooperativeLoad, Loads, ShardLoad};
 pub use once::OnceRecords;
 pub use patience::Patience;

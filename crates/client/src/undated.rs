@@ -18,7 +18,7 @@ use tallyport_protocol::{
 };
 use uuid::fmt::Hyphenated;
 
-use crate::{Client, Decided, Error, IdempotencyKey};
+use crate::{Client, Decided, Error, IdempotencyKey, Key};
 
 /// The line of every undated key. ISO 20022's names have line 0, so a receipt shows which kind it has.
 const LINE: u64 = 1;
@@ -67,7 +67,7 @@ pub struct Standing {
 #[expect(missing_docs, reason = "each message says what its variant means")]
 pub enum KeyRefusal {
     #[error(
-        "only a transfer with one paying cooperative takes a key with no date, so this request's key must say when it was made"
+        "only a transfer, a return or a reservation with one paying cooperative takes a key with no date, so this request's key must say when it was made"
     )]
     NeedsDate,
     #[error(
@@ -82,6 +82,16 @@ pub enum KeyRefusal {
     Full,
     #[error("the attempt is void as {0}, so this clock or the shard's is wrong, or has been")]
     Misdated(Void),
+    #[error("the network opens at {0}, and takes no payment before then")]
+    Unopened(jiff::Timestamp),
+    #[error(
+        "this key has quotes of its own, and has been used without them, as earlier Python clients sent it. Look that key up before you pay"
+    )]
+    UsedUnquoted,
+    #[error(
+        "an attempt with this key has been decided, but its receipt is at a former shard of the cooperative, which does not answer"
+    )]
+    FormerHome,
 }
 
 /// What home knows of an undated key.
@@ -142,9 +152,13 @@ impl UndatedKey {
     }
 }
 
+/// It is written so that it is read as the same key.
 impl fmt::Display for UndatedKey {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(&self.0)
+        match self.0.starts_with('"') {
+            true => write!(f, "\"{}\"", self.0.replace('\\', r"\\").replace('"', r#"\""#)),
+            false => f.write_str(&self.0),
+        }
     }
 }
 
@@ -179,6 +193,9 @@ impl Client {
             return Ok(Standing { fate: Fate::Refused(refusal), ..standing });
         }
         let submitter = action.first_account().map_err(Error::from)?.cooperative;
+        if key.0.starts_with('"') && Box::pin(self.is_used_unquoted(submitter, key)).await? {
+            return Ok(Standing { fate: Fate::Refused(KeyRefusal::UsedUnquoted), ..standing });
+        }
         let (clock, until_ms) = (&self.shared.clock, date_ms + UndatedKey::MEMORY_MS + CALL_MS);
         let tag =
             Once::hash(&Request::new(submitter, RequestId([0; 16]), 0, action.without_names()));
@@ -219,18 +236,51 @@ impl Client {
         }
     }
 
-    /// What home knows of a cooperative's key, as of a block no older than any that this client has seen.
+    /// What home knows of a cooperative's key, as of a block that was made after this call began. Before format 3 it has no keys.
     pub async fn key_record(
         &self,
         cooperative: CooperativeId,
         key: &UndatedKey,
-    ) -> Result<KeyRecord, Error> {
+    ) -> Result<Option<KeyRecord>, Error> {
+        self.pulse_of(cooperative).await?;
+        if !self.network().has_once_keys() {
+            return Ok(None);
+        }
         let found = self.once_record(cooperative, OnceTable::Payments, key.once_key()).await?;
         let forgotten_ms = found.floor_ms.saturating_sub(UndatedKey::MEMORY_MS);
-        Ok(KeyRecord {
+        Ok(Some(KeyRecord {
             record: found.records.into_values().next(),
             known_since_ms: forgotten_ms.max(self.network().keys_since_ms()),
-        })
+        }))
+    }
+
+    /// The attempt that holds a cooperative's key, if home remembers one.
+    pub async fn holder_of(
+        &self,
+        submitter: CooperativeId,
+        key: &UndatedKey,
+    ) -> Result<Option<RequestKey>, Error> {
+        let record = self.key_record(submitter, key).await?.and_then(|it| it.record);
+        Ok(record.map(|it| RequestKey { submitter, id: it.holder }))
+    }
+
+    /// Whether a key is unused, and the key within its own quotes is not. Earlier Python clients paid under that one.
+    async fn is_used_unquoted(
+        &self,
+        submitter: CooperativeId,
+        key: &UndatedKey,
+    ) -> Result<bool, Error> {
+        let is_used = match key.0.parse() {
+            Ok(Key::Undated(inner)) => self.holder_of(submitter, &inner).await?.is_some(),
+            Ok(Key::Dated(inner)) => {
+                match self.find(RequestKey { submitter, id: inner.id() }).await {
+                    Err(Error::NeverDecided(_) | Error::Unknown { too_old: true, .. }) => false,
+                    found => found?.is_some(),
+                }
+            }
+            Err(_) => false,
+        };
+        Ok(is_used && self.holder_of(submitter, key).await?.is_none())
     }
 
     /// A holder's fate, and whether an attempt may take the key over from it.
@@ -241,6 +291,18 @@ impl Client {
         once: Once,
         patience: Duration,
     ) -> Result<(Fate, bool), Error> {
+        let record = async || {
+            let found = self.once_record(holder.submitter, once.table, once.key()).await?;
+            Ok::<_, Error>(found.records.into_values().find(|it| it.holder == holder.id))
+        };
+        let is_transient =
+            |it: &OnceRecord| matches!(it.state, OnceState::Aborted(why) if why.is_transient());
+        // The record has moved with the cooperative, and the receipt has not.
+        let has_moved = self.network().has_moved_since(holder.submitter, 0);
+        let moved = if has_moved { record().await? } else { None };
+        if once.after.is_none() && moved.is_some_and(|it| it.tag == once.tag && is_transient(&it)) {
+            return Ok((Fate::Open, true));
+        }
         let found = self.lookup_within(holder, patience.min(self.deadline)).await;
         let (is_same, is_retryable) = match &found {
             Ok(it) => (
@@ -250,13 +312,11 @@ impl Client {
             Err(Error::InFlight { action: its, .. }) => (its.is_like(action), false),
             // A record outlives its holder's receipt in a successor network, and beyond the retention.
             Err(Error::Unknown { too_old: true, .. }) => {
-                let found = self.once_record(holder.submitter, once.table, once.key()).await?;
-                let record = found.records.into_values().find(|it| it.holder == holder.id);
-                record.map_or((true, false), |it| {
-                    let is_transient =
-                        matches!(it.state, OnceState::Aborted(why) if why.is_transient());
-                    (it.tag == once.tag, is_transient)
-                })
+                record().await?.map_or((true, false), |it| (it.tag == once.tag, is_transient(&it)))
+            }
+            // Nothing goes on by itself, so it is not open.
+            Err(_) if moved.is_some_and(|it| it.state != OnceState::Undecided) => {
+                return Ok((Fate::Refused(KeyRefusal::FormerHome), false));
             }
             Err(_) => (true, false),
         };
@@ -274,6 +334,13 @@ impl Client {
             let time = jiff::Timestamp::from_millisecond(blind_ms as i64).unwrap_or_default();
             return Err(KeyRefusal::NotInherited(time));
         }
-        Ok(())
+        self.check_open_at(date_ms)
+    }
+
+    /// Fails if an id of this date would be older than the network, and so would never be sent.
+    pub fn check_open_at(&self, date_ms: u64) -> Result<(), KeyRefusal> {
+        let opened_ms = self.network().manifest().opened_ms.filter(|&it| date_ms < it);
+        let time = |it| jiff::Timestamp::from_millisecond(it as i64).unwrap_or_default();
+        opened_ms.map_or(Ok(()), |it| Err(KeyRefusal::Unopened(time(it))))
     }
 }

@@ -14,7 +14,7 @@ use axum::{
 use futures::future::join;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tallyport_client::{Balance, Client, Error, IdempotencyKey};
+use tallyport_client::{Balance, Client, Error, Sought};
 use tallyport_gateway::Scope;
 use tallyport_protocol::{
     Action, CooperativeId, Digest, Exponent, Leg, Outcome, Purpose, RequestId, RequestKey,
@@ -111,6 +111,9 @@ pub async fn send(
 /// How long the entries are searched for an alias, and then for another cooperative's transfer.
 const SEARCH_TIME: Duration = Duration::from_secs(8);
 
+const NO_ATTEMPT: &str = "the cooperative has decided no request with this id or key so far, or \
+    its key is over seven days old: check both";
+
 /// A transfer's [path](path::Path), or its [share](share::Share) if the console cannot read its submitter's requests.
 pub async fn follow(
     State(console): State<Shared>,
@@ -121,15 +124,26 @@ pub async fn follow(
     let number = submitter.trim().parse();
     let number = number.or(Err("a cooperative is given by its number, such as 2"));
     let submitter = CooperativeId(number.map_err(Refusal::bad_input)?);
-    let (client, mut key) = (&console.client, RequestKey { submitter, id: parse_id(&id)? });
+    let (client, sought) = (&console.client, parse::<Sought>(id.trim())?);
     client.network().shard_of(submitter).ok_or(Error::NoSuchCooperative(submitter))?;
     let reads = |cooperative| console.is_auditor || console.cooperatives.contains(&cooperative);
-    if key.name().is_alias() {
-        let among = if reads(submitter) { &[submitter] } else { &console.cooperatives[..] };
-        key = in_time(resolve(client, among, key)).await?.ok_or_else(|| {
-            not_found("the cooperative has no entry or notice with this alias: follow its name")
-        })?;
-    }
+    let holder = match sought.key().filter(|_| reads(submitter)) {
+        Some(key) => in_time(client.holder_of(submitter, key)).await?,
+        None => None,
+    };
+    let key = match sought.name().map(|it| it.key(submitter)) {
+        Some(alias) if alias.name().is_alias() => {
+            let among = if reads(submitter) { &[submitter] } else { &console.cooperatives[..] };
+            in_time(resolve(client, among, alias)).await?.or(holder).ok_or_else(|| {
+                not_found("the cooperative has no entry or notice with this alias: follow its name")
+            })?
+        }
+        Some(key) if holder.is_none() || matches!(client.find(key).await, Ok(Some(_))) => key,
+        _ if !reads(submitter) => {
+            return Err(not_found("only its own cooperative can follow a key: follow its name"));
+        }
+        _ => holder.ok_or_else(|| not_found(NO_ATTEMPT))?,
+    };
     if !reads(key.submitter) {
         let share = in_time(share::find(client, &console.cooperatives, key)).await?;
         let share = share.ok_or_else(|| {
@@ -139,6 +153,9 @@ pub async fn follow(
         return Ok(Json(Followed { found: share, reservation }).into_response());
     }
     let found = client.find(key).await;
+    if let (Ok(None) | Err(Error::NeverDecided(_)), Some(_)) = (&found, sought.key()) {
+        return Err(not_found(NO_ATTEMPT));
+    }
     let is_of_payroll = match &found {
         Ok(Some(found)) => found.request().is_placeholder(),
         Err(Error::NeverDecided(_)) => in_time(client.is_payrolls_key(key)).await?,
@@ -172,16 +189,6 @@ async fn standing(
     key: RequestKey,
 ) -> Option<Standing> {
     in_time(reservation::standing(client, own?, key)).await.ok()?
-}
-
-/// An id, an alias, or the idempotency key that an id was made from.
-fn parse_id(text: &str) -> Result<RequestId, Refusal> {
-    let text = text.trim();
-    text.parse().or_else(|_| text.parse().map(|key: IdempotencyKey| key.id())).map_err(|_| {
-        Refusal::bad_input(format!(
-            "`{text}` is neither a UUID nor a key such as 2027-05-31T09:00:00Z/invoice-42"
-        ))
-    })
 }
 
 async fn resolve(

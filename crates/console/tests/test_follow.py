@@ -2,6 +2,7 @@
 
 from collections.abc import Iterator
 from datetime import UTC, datetime
+from uuid import uuid4
 
 import pytest
 from conftest import Network, announcement, running
@@ -95,7 +96,10 @@ def test_a_transfer_is_followed_by_its_key(network: Network, page: Page) -> None
     page.goto(f"{network.url}/#token={network.token('read')}")
     for key, id in zip(keys, ids, strict=True):
         expect(follow(page, key, "1")).to_contain_text(f"Transfer {id} of cooperative 1")
-    expect(follow(page, "rent", "1")).to_contain_text("neither a UUID nor a key such as")
+    for key in "rent-01", str(uuid4()):
+        expect(follow(page, key, "1")).to_contain_text("no request with this id or key so far")
+        id = network.run("transfer", *legs, "--key", key)["id"]
+        expect(follow(page, key, "1")).to_contain_text(f"Transfer {id} of cooperative 1")
 
 
 def test_a_mistake_is_explained(network: Network, page: Page) -> None:

@@ -6,6 +6,7 @@ use std::{
     mem,
     os::unix::fs::DirBuilderExt,
     path::PathBuf,
+    pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -14,12 +15,12 @@ use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
 use tallyport_client::{Client, Remembered, TokioClock, format_mark};
 use tallyport_protocol::{CooperativeId, Network, SecretKey, ShardId};
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     Error, NamesFolder, Neighbours, Tenant, Tokens,
     api::{BatchPlaces, Readiness, Register},
-    dispatcher::{Dispatcher, MAX_OPEN, Parts, Record},
+    dispatcher::{DISK_PATIENCE, Dispatcher, MAX_OPEN, Parts, Record, Refusal},
     knowledge::Knowledge,
     metrics::Metrics,
     request_store::DiskRequestStore,
@@ -208,19 +209,33 @@ impl Gateway {
         Error::Stopped
     }
 
+    /// This runs on the thread that pays, so all that touches a file is done on another.
     async fn watch_disk(&self) -> Infallible {
         loop {
-            self.webhook.reload(&self.threads);
-            let fault = self.sweep().await.err().map(|error| error.to_string());
-            if mem::replace(&mut *self.disk_fault.lock(), fault.clone()) != fault {
-                match fault {
-                    Some(error) => {
-                        tracing::error!(error, "not ready, since it cannot count on its disk")
-                    }
-                    None => tracing::info!("it can count on its disk again"),
+            let mut sweep = pin!(async {
+                self.webhook.reload(&self.threads).await;
+                self.sweep().await
+            });
+            let swept = match timeout(DISK_PATIENCE, &mut sweep).await {
+                Ok(swept) => swept,
+                Err(_) => {
+                    self.note_disk(Some(Refusal::DiskSilent.to_string()));
+                    sweep.await
                 }
-            }
+            };
+            self.note_disk(swept.err().map(|error| error.to_string()));
             sleep(SWEEP_INTERVAL).await;
+        }
+    }
+
+    fn note_disk(&self, fault: Option<String>) {
+        if mem::replace(&mut *self.disk_fault.lock(), fault.clone()) != fault {
+            match fault {
+                Some(error) => {
+                    tracing::error!(error, "not ready, since it cannot count on its disk")
+                }
+                None => tracing::info!("it can count on its disk again"),
+            }
         }
     }
 
@@ -233,7 +248,7 @@ impl Gateway {
         if !request_store.is_open() {
             dispatcher.resume(request_store.open(dispatcher.network()).await?).await;
         }
-        let bytes = request_store.disk_bytes()?;
+        let bytes = request_store.disk_bytes().await?;
         self.metrics.disk_bytes.set(bytes as i64);
         dispatcher.is_full.store(bytes > self.limits.disk_bytes, Relaxed);
         dispatcher.client.keeping_fault().map_or(Ok(()), |fault| Err(Error::Unkept(fault)))

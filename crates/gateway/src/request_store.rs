@@ -104,8 +104,11 @@ impl DiskRequestStore {
         self.disk.get().is_ok_and(|disk| !disk.store.has_stopped() && !disk.answered.has_failed())
     }
 
-    pub fn disk_bytes(&self) -> Result<u64, Error> {
-        self.disk.get()?.store.disk_bytes()
+    /// It waits for any write that is under way, on a thread that may.
+    pub async fn disk_bytes(&self) -> Result<u64, Error> {
+        let disk = self.disk.get()?;
+        let bytes = tokio::task::spawn_blocking(move || disk.store.disk_bytes());
+        bytes.await.map_err(|_| Error::Stopped)?
     }
 }
 

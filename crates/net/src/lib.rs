@@ -104,6 +104,11 @@ pub trait Links: Send + Sync + 'static {
         Rights::default()
     }
 
+    /// Where the links note which replicas turn them away.
+    fn rebuffs(&self) -> tcp::Rebuffs {
+        tcp::Rebuffs::default()
+    }
+
     /// Where the links count what they drop and defer.
     fn setbacks(&self) -> Setbacks {
         Setbacks::default()

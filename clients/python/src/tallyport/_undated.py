@@ -7,6 +7,7 @@ seven days, so a call stops sending it after one, even if its process was paused
 
 import time
 from dataclasses import dataclass, field, replace
+from functools import cached_property
 from typing import Any
 from uuid import UUID
 
@@ -16,7 +17,8 @@ from pydantic import ValidationError
 from . import _wire
 from ._http import GRACE_S, Patience, call
 from ._submission import Submission, outcome_of
-from .errors import Unavailable
+from .errors import Refused, Unavailable
+from .keys import unquoted
 from .outcomes import Outcome, Unknown
 from .receipt import Receipt
 
@@ -39,7 +41,24 @@ class UndatedSubmission(Submission):
 
     def unsendable(self) -> Unknown | None:
         spent = (now - then for now, then in zip(_clocks(), self.began, strict=True))
-        return Unknown(None, _TOO_LONG) if max(spent) > _LONGEST_CALL_S else None
+        return Unknown(None, _TOO_LONG) if max(spent) > _LONGEST_CALL_S else self._used_unquoted
+
+    @cached_property
+    def _used_unquoted(self) -> Unknown | None:
+        """Earlier clients paid a key with quotes of its own under the key within those."""
+        key = unquoted(self.headers["Idempotency-Key"])
+        if not key.startswith('"'):
+            return None
+        why = f"this call sent nothing, since an earlier client may have paid it under {key}"
+        try:
+            call(self.http, self.patience, "GET", "/v1/transfers", params={"key": key})
+        except Refused as refusal:
+            if refusal.code in ("not_found", "invalid_request", "idempotency_key_undated"):
+                return None
+            return Unknown(None, f"{why}: {refusal}")
+        except Unavailable as error:
+            return Unknown(None, f"{why}: {error}")
+        return Unknown(None, f"{why}, which has been used. Look that key up")
 
     def post(self, path: str, body: Any) -> Outcome:
         outcome = super().post(path, body)
@@ -66,8 +85,8 @@ class UndatedSubmission(Submission):
         return replace(outcome, attempt=receipt) if is_own else outcome
 
     def _check_time(self) -> None:
-        if self.unsendable() is not None:
-            raise Unavailable(_TOO_LONG)
+        if (unsent := self.unsendable()) is not None:
+            raise Unavailable(unsent.why)
 
     def _holder(self) -> UUID:
         key = {"key": self.headers["Idempotency-Key"]}

@@ -22,7 +22,7 @@ from .books import Account, Caps, Entry, Found, Progress
 from .credit import Credit, verify_credit
 from .errors import InvalidReceipt, Refused, Unavailable
 from .ibans import iban
-from .keys import may_be_dated, once_name, request_id, spellings, unquoted
+from .keys import may_be_dated, once_name, request_id, spelled, spellings, unquoted
 from .network import Network, checked_network
 from .outcomes import (
     Aborted,
@@ -497,7 +497,7 @@ class Client:
     def _submission(self, action: Action, key: str | UUID) -> Submission:
         key = str(key) if isinstance(key, UUID) else key
         bare = unquoted(_arguments.of_type("idempotency_key", key, str, "text"))
-        headers = {"Idempotency-Key": _arguments.visible("idempotency_key", bare)}
+        headers = {"Idempotency-Key": spelled(_arguments.visible("idempotency_key", bare))}
         id, name = request_id(key), once_name(key)
         needs_date = not isinstance(action, Transfer) or has_co_payers(action)
         is_malformed = name is None and id is None and not may_be_dated(bare)

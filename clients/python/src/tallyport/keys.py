@@ -54,6 +54,11 @@ def unquoted(key: str) -> str:
     return re.sub(r"\\(.)", r"\1", key[1:-1])
 
 
+def spelled(bare: str) -> str:
+    """An unquoted key as it must be sent, which is in quotes if it begins with one."""
+    return '"' + re.sub(r'(["\\])', r"\\\1", bare) + '"' if bare.startswith('"') else bare
+
+
 def request_id(key: str) -> UUID | None:
     """The id that a gateway gives to a key's request, or `None` if the key has no time."""
     key = unquoted(key)

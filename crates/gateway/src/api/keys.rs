@@ -49,10 +49,14 @@ pub async fn submit(
         let sent = dispatcher.submit_request(attempt.key.id.into(), attempt, deadline, seen);
         let record = sent.await?.record;
         *latest.lock() = Some(record.request.clone());
-        Ok::<_, Refusal>(match record.decision() {
-            Some(decided) => Fate::Decided(decided.clone().into()),
-            None => dispatcher.in_flight_to(&record).map_or(Fate::Open, Fate::InFlight),
-        })
+        match record.decision() {
+            Some(decided) => Ok(Fate::Decided(decided.clone().into())),
+            None if record.is_open() => {
+                Ok(dispatcher.in_flight_to(&record).map_or(Fate::Open, Fate::InFlight))
+            }
+            // A 202 would say that it goes on.
+            None => Err(Refusal::Lapsed(record.id())),
+        }
     };
     let patience = dispatcher.left_until(deadline.ends);
     let Standing { fate, remembered_until_ms, is_replay } =
@@ -103,7 +107,8 @@ async fn find_dated(
 ) -> Answer<Request> {
     let name = RequestKey { submitter: gateway.dispatcher.cooperative, id: key.id() }.name();
     let opened_ms = gateway.dispatcher.network().manifest().opened_ms.unwrap_or(0);
-    let found = look_up(gateway, Name(name), wait, seen, |it| matches!(it, Action::Transfer(_)));
+    let found =
+        look_up(gateway, Name::from(name), wait, seen, |it| matches!(it, Action::Transfer(_)));
     let Json(mut request) = found.await.map_err(|it| it.knowing_since(opened_ms))?;
     request.idempotency_key = key.to_string();
     Ok(request)
@@ -111,14 +116,7 @@ async fn find_dated(
 
 async fn find_undated(gateway: &Gateway, key: UndatedKey, deadline: Deadline) -> Answer<Request> {
     let (dispatcher, client) = (&gateway.dispatcher, gateway.client());
-    let read = async {
-        // Another gateway may have made an attempt a moment ago.
-        client.pulse_of(dispatcher.cooperative).await?;
-        match client.network().has_once_keys() {
-            true => client.key_record(dispatcher.cooperative, &key).await.map(Some),
-            false => Ok(None),
-        }
-    };
+    let read = client.key_record(dispatcher.cooperative, &key);
     let found = dispatcher.in_time(deadline, read).await?.map_err(unanswered)?;
     let KeyRecord { record, known_since_ms } = found.ok_or(KeyRefusal::EarlierFormat)?;
     let Some(record) = record else {

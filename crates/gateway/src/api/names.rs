@@ -3,11 +3,13 @@
 //! A gateway can show only its own cooperative's requests, and a bare id means one of those. Another's
 //! is never looked up under its id, which an own request may have too. An alias is looked for in the entries and
 //! the notices, so a payee may hand its entry's `transfer`, or its notice's `reservation`, to the payer.
+//!
+//! A UUID that is no dated key [may be an undated key](Sought) too, so its absence as an id is no outcome.
 
 use std::sync::Arc;
 
-use serde::Deserialize;
-use tallyport_client::Error;
+use serde::{Deserialize, Deserializer, de::Error as _};
+use tallyport_client::{Error, Sought};
 use tallyport_protocol::{RequestId, RequestKey, RequestName};
 use utoipa::IntoParams;
 
@@ -26,15 +28,40 @@ use crate::{
 pub struct Name(
     /// The id of an own request, or an entry's `transfer`. A name, `SUBMITTER.ID`, is taken too.
     #[param(value_type = Id)]
-    pub RequestName,
+    Spelled,
 );
 
+#[derive(Clone, Copy)]
+struct Spelled {
+    name: RequestName,
+    may_be_key: bool,
+}
+
+impl<'de> Deserialize<'de> for Spelled {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let text = String::deserialize(deserializer)?;
+        let name = text.parse().map_err(D::Error::custom)?;
+        Ok(Self { name, may_be_key: matches!(text.parse(), Ok(Sought::Either(..))) })
+    }
+}
+
+impl From<RequestName> for Name {
+    fn from(name: RequestName) -> Self {
+        Self(Spelled { name, may_be_key: false })
+    }
+}
+
 impl Name {
+    /// Whether the caller may mean an undated key, of which the id's absence says nothing.
+    pub fn may_be_key(self) -> bool {
+        self.0.may_be_key
+    }
+
     /// Its id, provided that it is an own request's.
     pub async fn own_id(self, gateway: &Gateway, deadline: Deadline) -> Answer<RequestId> {
-        let key = match self.0.is_alias() {
+        let key = match self.0.name.is_alias() {
             true => self.resolve(gateway, deadline).await?,
-            false => self.0.key(gateway.dispatcher.cooperative),
+            false => self.0.name.key(gateway.dispatcher.cooperative),
         };
         if key.submitter == gateway.dispatcher.cooperative { Ok(key.id) } else { Err(foreign(key)) }
     }
@@ -42,13 +69,13 @@ impl Name {
     /// The request that an alias stands for.
     async fn resolve(self, gateway: &Gateway, deadline: Deadline) -> Answer<RequestKey> {
         let found = in_time(gateway, deadline, |known| async move {
-            known.reservations.resolve(self.0, &known.entries.statements).await
+            known.reservations.resolve(self.0.name, &known.entries.statements).await
         });
         found.await.map_err(unanswered)?.ok_or_else(|| {
             Kind::NotFound.because(format!(
                 "{} is an alias, and the cooperative has no entry or notice of its request. Ask \
                  by the request's name",
-                self.0.id
+                self.0.name.id
             ))
         })
     }
@@ -56,21 +83,21 @@ impl Name {
     /// For an id that no own request has. It fails if the caller may mean another cooperative's transfer, whose
     /// payer has passed on the bare id.
     pub async fn check_not_foreign(self, gateway: &Gateway, deadline: Deadline) -> Answer<()> {
-        if self.0.submitter.is_some() {
+        if self.0.name.submitter.is_some() {
             return Ok(());
         }
         let statements = &gateway.known().entries.statements;
-        let entries = gateway.dispatcher.in_time(deadline, statements.glance(self.0)).await?;
+        let entries = gateway.dispatcher.in_time(deadline, statements.glance(self.0.name)).await?;
         entries.first().map_or(Ok(()), |entry| Err(foreign(entry.key)))
     }
 
     /// Why there is no own request to show.
     pub async fn not_here(self, gateway: &Gateway, deadline: Deadline) -> Problem {
-        let (own, id) = (gateway.dispatcher.cooperative, self.0.id);
+        let (own, id) = (gateway.dispatcher.cooperative, self.0.name.id);
         self.check_not_foreign(gateway, deadline).await.err().unwrap_or_else(|| {
             Kind::NotFound.because(format!(
                 "cooperative {own} has no request {id} that is open here or has been decided. This \
-                 says nothing of any other cooperative's"
+                 says nothing of any other cooperative's, or of an undated key: see /v1/transfers?key="
             ))
         })
     }

@@ -79,10 +79,11 @@ pub async fn get_readiness(gateway: Shared) -> Answer<&'static str> {
     if gateway.dispatcher.is_full.load(Relaxed) {
         return Err(Refusal::Full.into());
     }
+    gateway.dispatcher.check_welcome()?;
     if !shard_decides(&gateway).await {
         return Err(Kind::Unavailable.because(format!("shard {} decides nothing", gateway.shard())));
     }
-    gateway.dispatcher.date_ms().await?;
+    gateway.client().check_open_at(gateway.dispatcher.date_ms().await?)?;
     Ok("ok\n")
 }
 

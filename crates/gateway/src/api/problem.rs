@@ -285,6 +285,8 @@ impl From<KeyRefusal> for Problem {
             KeyRefusal::EarlierFormat | KeyRefusal::NotInherited(_) => Kind::OnceKeysOff,
             KeyRefusal::Full => Kind::OnceKeysFull,
             KeyRefusal::Misdated(_) => Kind::ClockWrong,
+            KeyRefusal::Unopened(_) | KeyRefusal::FormerHome => Kind::Unavailable,
+            KeyRefusal::UsedUnquoted => Kind::InvalidRequest,
         };
         kind.because(refusal)
     }
@@ -303,8 +305,11 @@ impl From<Refusal> for Problem {
             Refusal::KeyContested(_)
             | Refusal::Unconfirmed(_)
             | Refusal::CreditPruned(_)
+            | Refusal::Lapsed(_)
+            | Refusal::TurnedAway(_)
             | Refusal::RegisterPruned
             | Refusal::Full
+            | Refusal::DiskSilent
             | Refusal::Client(_)
             | Refusal::Store(_) => Kind::Unavailable,
         };

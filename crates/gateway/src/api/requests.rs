@@ -228,6 +228,9 @@ async fn find(
     match gateway.dispatcher.read(id, deadline, seen).await {
         Ok(Some(record)) if !record.request.is_placeholder() => Ok(Found::Record(record)),
         Ok(_) => Err(name.not_here(gateway, deadline).await),
+        Err(Refusal::NeverDecided(_)) if name.may_be_key() => {
+            Err(name.not_here(gateway, deadline).await)
+        }
         Err(Refusal::NeverDecided(_)) => {
             let key = RequestKey { submitter: gateway.dispatcher.cooperative, id };
             if in_time(gateway, deadline, |_| gateway.client().is_payrolls_key(key))

@@ -109,6 +109,9 @@ const BACKLOG_PAUSE: Duration = Duration::from_millis(25);
 /// How long a key is looked up, before it is refused for want of room, or its sender is told that it is pending.
 const REPEAT_PATIENCE: Duration = Duration::from_secs(1);
 
+/// How long an answer waits for the disk.
+pub(crate) const DISK_PATIENCE: Duration = Duration::from_secs(5);
+
 /// How often a key that the clocks forbid is judged again, while the ledger is asked about it.
 const CLOCK_PAUSE: Duration = Duration::from_millis(500);
 
@@ -185,6 +188,10 @@ pub enum Refusal {
         "the credit has been pruned, so see /v1/transfers/{0} for the request that has this key"
     )]
     CreditPruned(RequestId),
+    #[error(
+        "the attempt {0} did not reach the ledger in time, and nothing has been sent in its place"
+    )]
+    Lapsed(RequestId),
     #[error("ids of the last five days have been pruned, so this one may have paid")]
     RegisterPruned,
     #[error("the idempotency key is dated {} s ahead of the network", .ahead_ms / 1_000)]
@@ -195,12 +202,16 @@ pub enum Refusal {
     FalseSignature(RequestId),
     #[error("shard {0} has not reached block {1}")]
     Unreached(ShardId, u64),
+    #[error("the gateway cannot reach shard {0}, since {why}", why = tallyport_net::tcp::Rebuffs::EXPLANATION)]
+    TurnedAway(ShardId),
     #[error("too many requests are outstanding")]
     Overloaded,
     #[error("the gateway is short of CPU")]
     Behind,
     #[error("the gateway has used all the disk that it may")]
     Full,
+    #[error("the gateway's disk does not answer")]
+    DiskSilent,
     #[error(transparent)]
     Client(#[from] client::Error),
     #[error(transparent)]
@@ -575,6 +586,7 @@ impl Dispatcher {
         request: &Request,
         deadline: Deadline,
     ) -> Result<(Arc<Case>, bool), Refusal> {
+        self.check_welcome()?;
         if let Err(Behind) = self.lanes.pass(&*self.clock).await
             && let Some(case) = Box::pin(self.find_repeat(key.id(), deadline)).await?
         {
@@ -628,6 +640,12 @@ impl Dispatcher {
         }
         let record = Record::new(self.network(), key.clone(), request.clone(), Consents::new());
         Ok(self.take_up(record, Some(now.local_ms)))
+    }
+
+    /// Fails if a request could not be pursued, although the shard is up.
+    pub(crate) fn check_welcome(&self) -> Result<(), Refusal> {
+        let shard = self.shard();
+        if self.client.is_turned_away_by(shard) { Err(Refusal::TurnedAway(shard)) } else { Ok(()) }
     }
 
     /// Fails if the gateway has no room for a request.
@@ -807,14 +825,19 @@ impl Dispatcher {
         if !latest.is_open() {
             return Ok(latest);
         }
-        self.request_store.keep(record.clone()).await?;
+        // If this is given up, the request may reach the disk later. The next start then finds its outcome, and drops it.
+        let ends = self.clock.elapsed() + DISK_PATIENCE;
+        let Some(kept) = self.by(ends, self.request_store.keep(record.clone())).await else {
+            return Some(case.record.get()).filter(|it| !it.is_open()).ok_or(Refusal::DiskSilent);
+        };
+        kept?;
         case.filed.fetch_max(signatures, SeqCst);
         let latest = case.record.get();
         if latest.is_open() {
             return Ok(record);
         }
         // Its pursuit may have ended too early to know that it is on file.
-        self.request_store.remove(record.id()).await;
+        self.by(self.clock.elapsed() + DISK_PATIENCE, self.request_store.remove(record.id())).await;
         Ok(latest)
     }
 

@@ -128,11 +128,15 @@ impl Webhook {
     }
 
     /// Reads the operator's files, and acts on any change.
-    pub fn reload(self: &Arc<Self>, threads: &Threads) {
-        let setup = Endpoint::read(&self.folder).transpose().map(|endpoint| {
-            let setup = endpoint.and_then(|endpoint| Ok((endpoint, Secrets::read(&self.folder)?)));
-            setup.map_err(|error| error.to_string())
-        });
+    pub async fn reload(self: &Arc<Self>, threads: &Threads) {
+        let folder = self.folder.clone();
+        let read = move || {
+            Endpoint::read(&folder).transpose().map(|endpoint| {
+                let setup = endpoint.and_then(|endpoint| Ok((endpoint, Secrets::read(&folder)?)));
+                setup.map_err(|error| error.to_string())
+            })
+        };
+        let Ok(setup) = tokio::task::spawn_blocking(read).await else { return };
         if *self.setup.borrow() != setup {
             self.setup.send_replace(setup);
             let webhook = self.clone();

@@ -39,6 +39,7 @@ use super::{
     grants::Grants,
     hello::{self, Complaints, Incompatible},
     news::{self, Errand, NOBODY},
+    rebuffs::Rebuffs,
     records::{Reader, Writer},
     refused, socket,
 };
@@ -66,6 +67,7 @@ pub struct Identity {
     pub fence: Mutex<Option<CertifiedBooks>>,
     /// How often a replica has hung up on this client's grants.
     pub refusals: AtomicU64,
+    pub rebuffs: Rebuffs,
     /// The exchanges of [news](super::news) that this end wants, and those that others want of it.
     errands: [mpsc::Sender<Errand>; 2],
     about_replicas: Complaints,
@@ -88,7 +90,7 @@ impl Identity {
         role: Role,
     ) -> (Self, [mpsc::Receiver<Errand>; 2]) {
         let [(ask, asking), (answer, answering)] = [(); 2].map(|()| mpsc::channel(MAX_ERRANDS));
-        let (fence, refusals, about_replicas, about_strangers) = Default::default();
+        let (fence, refusals, rebuffs, about_replicas, about_strangers) = Default::default();
         let contacts = watch::Sender::new(match role {
             Role::Replica(me) => Contacts::of_replica(network.clone(), me, &key.public(), 0),
             Role::Client(_) => Contacts::of_client(network.clone()),
@@ -102,6 +104,7 @@ impl Identity {
                 role,
                 fence,
                 refusals,
+                rebuffs,
                 errands,
                 about_replicas,
                 about_strangers,
@@ -165,7 +168,9 @@ impl Identity {
                 connection.confirm().await
             };
             let turned_away = |_: &_| _ = self.refusals.fetch_add(1, Ordering::Relaxed);
-            return admitted.await.inspect(|_| doubt.1 = None).inspect_err(turned_away);
+            let admitted = admitted.await;
+            self.rebuffs.note(to, admitted.is_ok());
+            return admitted.inspect(|_| doubt.1 = None).inspect_err(turned_away);
         }
         let mut confirmed = pin!(connection.confirm());
         // A replica that has not heard of this key waits for news of it, and may be about to vote without us.

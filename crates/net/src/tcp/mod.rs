@@ -48,6 +48,7 @@ mod outbox;
 mod port;
 mod rate_limit;
 mod reactor;
+mod rebuffs;
 mod records;
 mod socket;
 mod switchboard;
@@ -84,6 +85,7 @@ pub use self::{
     news::{Inquiry, Summary},
     port::Port,
     reactor::Reactor,
+    rebuffs::Rebuffs,
 };
 use crate::{ClientId, Credentials, Events, Links, Peer, Rights, Setbacks};
 
@@ -382,6 +384,10 @@ impl Links for TcpLinks {
 
     fn older_clients(&self, wire: u8) -> Rights {
         self.endpoint.clients.older_than(wire)
+    }
+
+    fn rebuffs(&self) -> Rebuffs {
+        self.endpoint.identity.rebuffs.clone()
     }
 
     fn setbacks(&self) -> Setbacks {

@@ -1,11 +1,11 @@
-//! `tallyport lookup`: the outcome of an id, and its receipt, found without sending any request.
+//! `tallyport lookup`: the outcome of an id or a key, and its receipt, found without sending any request.
 //!
 //! Only its submitter and the auditor may look a request up. Any other cooperative is told so at once, and is
 //! shown its own entries of that transfer.
 
 use anyhow::{Context, Result};
 use futures::FutureExt;
-use tallyport_client::{Client, Error, payrolls::KEY_MARGIN_MS};
+use tallyport_client::{Client, Error, Sought, UndatedKey, payrolls::KEY_MARGIN_MS};
 use tallyport_protocol::{AccountId, CooperativeId, Entry, RequestKey, RequestName};
 use tokio::time::{Instant, timeout_at};
 
@@ -17,37 +17,72 @@ use crate::{
     request::{AgainArgs, choice, on_file},
     searching::until_deadline,
     session::Session,
-    statement,
+    statement, undated,
 };
 
-pub async fn run(AgainArgs { mut name, body, ending }: AgainArgs) -> Result<Answer> {
+pub async fn run(AgainArgs { name, body, ending }: AgainArgs) -> Result<Answer> {
     let ending = Ending::for_request(ending)?;
+    let session = &ending.session;
+    let (id, key) = match name {
+        Sought::Name(name) => return by_name(&ending, name, body, None).await,
+        Sought::Either(name, _) if body.is_some() || !on_file(session, name, None)?.is_empty() => {
+            return by_name(&ending, name, body, None).await;
+        }
+        Sought::Either(name, key) => (Some(name), key),
+        Sought::Key(key) => (None, key),
+    };
+    let own = asker(session, None)?;
+    let client = session.connect_to_read(AccountId { cooperative: own, member: 0 })?;
+    let Some(holder) = session.deadline.unless_passed(client.holder_of(own, &key)).await else {
+        return Ok(undated::not_found(&key));
+    };
+    match (holder?, id) {
+        (Some(holder), None) => undated::look_up(&ending, &client, &key, holder).await,
+        (Some(holder), Some(name)) => {
+            let is_id = match name.is_alias() {
+                true => resolve(session, &client, own, name).await?.is_some(),
+                false => matches!(client.find(name.key(own)).await, Ok(Some(_))),
+            };
+            match is_id {
+                true => by_name(&ending, name, body, Some(&key)).await,
+                false => undated::look_up(&ending, &client, &key, holder).await,
+            }
+        }
+        (None, Some(name)) => by_name(&ending, name, body, Some(&key)).await,
+        (None, None) => Ok(undated::not_found(&key)),
+    }
+}
+
+/// If the text may be an `undated` key too, it is never told that its request is too late.
+async fn by_name(
+    ending: &Ending,
+    mut name: RequestName,
+    body: Option<Body>,
+    undated: Option<&UndatedKey>,
+) -> Result<Answer> {
     let session = &ending.session;
     let deadline = Instant::now() + session.deadline.left().unwrap_or(session.timeout);
     if name.is_alias() {
-        let own = asker(session, name)?;
+        let own = asker(session, name.submitter)?;
         let client = session.connect_to_read(AccountId { cooperative: own, member: 0 })?;
-        let (notices, statements) = (client.reservations(own)?, client.statements(own, ())?);
-        let found = until_deadline(session, async || notices.resolve(name, &statements).await);
-        let key = found.await?.with_context(|| {
+        let key = resolve(session, &client, own, name).await?.with_context(|| {
             format!(
                 "{name} is an alias, which is what an entry calls another cooperative's transfer. \
                  Cooperative {own} has no entry or notice of it, so look it up by its name"
             )
         })?;
         if key.submitter != own {
-            let entries = timeout_at(deadline, statements.glance(key.name())).await;
-            return Ok(foreign(session, key, &entries.unwrap_or_default()));
+            return Ok(foreign(session, key, &entries(&client, own, key.name(), deadline).await));
         }
         name = key.name();
     }
     let filed = on_file(session, name, body)?;
     let filed = Vec::from_iter(filed.iter().map(|signed| Question::from(&signed.request)));
     let submitter = name.submitter.or(filed.first().map(|it| it.key.submitter));
-    let key = name.key(submitter.map_or_else(|| asker(session, name), Ok)?);
+    let key = name.key(submitter.map_or_else(|| asker(session, name.submitter), Ok)?);
     if filed.iter().any(|it| it.key != key) {
         let what = "several cooperatives have requests with this id on file";
-        return Err(choice(&ending, what, "lookup", filed.into_iter()));
+        return Err(choice(ending, what, "lookup", filed.into_iter()));
     }
 
     if let Some(own) = outsider(session, key.submitter)? {
@@ -108,10 +143,13 @@ pub async fn run(AgainArgs { mut name, body, ending }: AgainArgs) -> Result<Answ
         let what =
             "the id was used by a different request than any on file, which comes first here";
         let questions = [Question { key, body: decided }].into_iter().chain(filed);
-        return Err(choice(&ending, what, "lookup", questions));
+        return Err(choice(ending, what, "lookup", questions));
     }
     if decided.is_some() && filed.len() > 1 {
         warn("this id is on file with other bodies too, which never apply");
+    }
+    if let (Err(Error::NeverDecided(_)), Some(key)) = (&found, undated) {
+        return Ok(undated::not_found(key));
     }
     match (found, &filed[..]) {
         (Ok(found), _) => Ok(ending.decided(&found.receipt())),
@@ -120,15 +158,25 @@ pub async fn run(AgainArgs { mut name, body, ending }: AgainArgs) -> Result<Answ
     }
 }
 
-/// The cooperative among whose requests and entries a bare id or an alias is looked for.
-fn asker(session: &Session, name: RequestName) -> Result<CooperativeId> {
+/// The request that an alias stands for, if `own` has an entry or a notice of it.
+async fn resolve(
+    session: &Session,
+    client: &Client,
+    own: CooperativeId,
+    alias: RequestName,
+) -> Result<Option<RequestKey>> {
+    let (notices, statements) = (client.reservations(own)?, client.statements(own, ())?);
+    Ok(until_deadline(session, async || notices.resolve(alias, &statements).await).await?)
+}
+
+/// The cooperative among whose requests and entries a key, a bare id or an alias is looked for.
+fn asker(session: &Session, submitter: Option<CooperativeId>) -> Result<CooperativeId> {
     let sole = match Vec::from_iter(session.folder.cooperatives_at_hand())[..] {
         [sole] => Some(sole),
         _ => None,
     };
-    session.only.or(sole).or(name.submitter).with_context(|| {
-        format!("request {name} is not on file, so name the cooperative that made it with --as")
-    })
+    (session.only.or(sole).or(submitter))
+        .context("the request is not on file, so name the cooperative that made it with --as")
 }
 
 /// The cooperative that asks, if the session has no key with which to look up `submitter`'s requests.
@@ -177,8 +225,12 @@ async fn may_be_payrolls(client: &Client, key: RequestKey) -> Result<bool, Error
     if client.network().first().has_format_3() {
         return Ok(false);
     }
-    let switch = client.statement(key.submitter, u64::MAX).await?.switch;
-    Ok(switch.is_none_or(|it| key.id.time_ms() < it.date_ms + KEY_MARGIN_MS))
+    let count = client.statement(key.submitter, u64::MAX).await?;
+    if count.switch.is_none() {
+        return Ok(true);
+    }
+    let dates = client.statements(key.submitter, ())?.earlier_dates(&count).await?;
+    Ok(key.id.time_ms() < dates.furthest_ms() + KEY_MARGIN_MS)
 }
 
 fn of_payroll(key: RequestKey) -> Answer {

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, time::Duration};
 
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use clap::ValueEnum;
-use tallyport_client::{Client, Error, IdempotencyKey, Key, UndatedKey, unix_ms};
+use tallyport_client::{Client, Error, IdempotencyKey, Key, Sought, UndatedKey, unix_ms};
 use tallyport_gateway::PartyNames;
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Decimal, Exponent, Leg, Network, Receipt, RequestKey,
@@ -90,8 +90,8 @@ pub enum Change {
 
 #[derive(clap::Args)]
 pub struct AgainArgs {
-    /// The request's name, COOP.ID, as a command or an entry gave it. A bare id will do if it leaves no choice
-    pub name: RequestName,
+    /// The request's name, COOP.ID, as a command or an entry gave it. A bare id or a key will do if it leaves no choice
+    pub name: Sought,
     /// Which request is meant, as they printed it, in case its key was used with another body too
     #[arg(long, value_name = "FINGERPRINT")]
     pub body: Option<Body>,
@@ -105,7 +105,7 @@ impl AgainArgs {
         let mut clearing = Clearing::default();
         // An id alone may be another request's too.
         let is_own = |Receipt { request, .. }: &Receipt| {
-            request.key == self.name.key(request.key.submitter)
+            self.name.name().is_some_and(|it| request.key == it.key(request.key.submitter))
                 && self.body == Some(Body::of(&request.action))
         };
         let answer = match self.ending.clear(&mut clearing, is_own) {
@@ -222,6 +222,7 @@ pub async fn account(AccountArgs { change, account, key, ending }: AccountArgs) 
 }
 
 pub async fn retry(AgainArgs { name, body, ending }: AgainArgs) -> Result<Answer> {
+    let name = name.name().context("an undated key is retried by running its command again")?;
     let ending = Ending::for_request(ending)?;
     if let (Some(submitter), Some(only)) = (name.submitter, ending.session.only) {
         ensure!(submitter == only, "request {name} is cooperative {submitter}'s, and not {only}'s");

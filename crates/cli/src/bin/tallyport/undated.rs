@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::Result;
 use serde_json::json;
 use tallyport_client::{Client, Error, Fate, Standing, UndatedKey, unix_ms};
-use tallyport_protocol::{Action, CooperativeId};
+use tallyport_protocol::{Action, CooperativeId, RequestKey};
 use tokio::time::Duration;
 
 use crate::{
@@ -44,13 +44,40 @@ pub async fn send(
         Session::check_clock(client.check_clock(submitter), session.patience()).await?;
         anyhow::Ok(client.pay_once(key, &action, unix_ms(), left(), send).await?)
     };
-    let unknown = |doubt| unknown(session, key, doubt);
-    let Standing { fate, remembered_until_ms, .. } =
-        match interrupt.unless_raised(session.deadline.unless_passed(paying)).await {
-            Some(Some(standing)) => standing?,
-            Some(None) => return Ok(unknown(Doubt::Timeout)),
-            None => return Ok(unknown(Doubt::Interrupted)),
-        };
+    match interrupt.unless_raised(session.deadline.unless_passed(paying)).await {
+        Some(Some(standing)) => report(ending, key, standing?),
+        Some(None) => Ok(unknown(session, key, Doubt::Timeout)),
+        None => Ok(unknown(session, key, Doubt::Interrupted)),
+    }
+}
+
+/// How the attempt that holds a key stands.
+pub async fn look_up(
+    ending: &Ending,
+    client: &Client,
+    key: &UndatedKey,
+    holder: RequestKey,
+) -> Result<Answer> {
+    let left = ending.session.deadline.left().unwrap_or(ending.session.timeout);
+    let fate = Fate::of(client.lookup_within(holder, left.saturating_sub(SLACK)).await)?;
+    report(ending, key, Standing { fate, remembered_until_ms: None, is_replay: true })
+}
+
+/// A lookup that has found no attempt. One may be on its way, or may have been forgotten.
+pub fn not_found(key: &UndatedKey) -> Answer {
+    let heading = format!("{}  {key}", keyword(Verdict::Unknown, "Unknown"));
+    Answer::new(Verdict::Unknown, heading, json!({ "outcome": "unknown" }))
+        .field("key", key.to_string())
+        .field("doubt", "not_found")
+        .paragraph(
+            "  No attempt with this undated key was found. One may be on its way, or be over seven days old.\n  \
+             If you mean a request's id, give its name, COOP.ID.",
+        )
+}
+
+fn report(ending: &Ending, key: &UndatedKey, standing: Standing) -> Result<Answer> {
+    let Standing { fate, remembered_until_ms, .. } = standing;
+    let unknown = |doubt| unknown(&ending.session, key, doubt);
     let answer = match fate {
         Fate::Decided(decided) => ending.decided(&decided.receipt()),
         Fate::Open => unknown(Doubt::Timeout),
@@ -82,7 +109,7 @@ fn unknown(session: &Session, key: &UndatedKey, doubt: Doubt) -> Answer {
         .field("key", key.to_string())
         .field("doubt", name)
         .paragraph(format!(
-            "  {why}\n  It may apply, so use no new key. Run the same command again, within seven days of \
+            "  {why}\n  It may apply, so use no new key. Run the command that pays it again, within seven days of \
              its first run."
         ))
 }

@@ -1,0 +1,71 @@
+//! A lookup calls a text too late only if that can be nothing but an id.
+
+use std::fs;
+
+use serde_json::json;
+use tallyport_protocol::Network;
+
+use super::{caller::Caller, keys::uuid};
+use crate::harness::{Ran, Scratch};
+
+#[test]
+fn an_undated_key_is_never_called_too_late_as_an_id() {
+    let scratch = Scratch::new();
+    scratch.create_with_rules(|rules| {
+        (rules.remembered_ids, rules.id_limit, rules.outage_grace_ms) = (4, 128, 0);
+    });
+    let _dev = scratch.dev("--gateways 1");
+    let caller = Caller::spending(&scratch, 1);
+    let [before, id, unused, after] = [-103, -102, -101, -100].map(uuid);
+    for key in [&before, &after] {
+        caller.pay(key, "1:1", "2:1", 100).is_problem(402, "expired");
+    }
+    (0..8).for_each(|number| drop(caller.pay(&number.to_string(), "1:2", "2:2", 1).is(200)));
+
+    let of_version = |version| format!("{}{version}{}", &id[..14], &id[15..]);
+    for key in [id.replace('-', ""), of_version('c'), of_version('5'), "rent-01".to_owned()] {
+        let pay = format!("transfer --from 1:1=1.00 --to 2:1=1.00 --key {key}");
+        let paid = scratch.json(&pay, 0);
+        let found = scratch.json(&format!("lookup {key} --as 1"), 0);
+        assert_eq!((&found["id"], &found["key"]), (&paid["id"], &json!(key)));
+    }
+    let unused_key = unused.replace('-', "");
+    for key in [&unused_key, "rent-02"] {
+        assert_eq!(scratch.json(&format!("lookup {key} --as 1"), 3)["doubt"], "not_found");
+    }
+    for key in [id.replace('-', ""), of_version('c'), unused_key] {
+        for route in ["transfers", "receipts"] {
+            let problem = caller.get(&format!("/v1/{route}/{key}")).is_problem(404, "not_found");
+            assert!(problem["detail"].as_str().unwrap().contains("?key="), "{problem}");
+        }
+    }
+    // As an id, it is too late.
+    assert_eq!(scratch.abort_reason(&format!("lookup 1.{id}")), "too_late");
+}
+
+#[test]
+fn a_switch_under_slow_clocks_does_not_make_a_payrolls_key_too_late() {
+    let scratch = Scratch::new();
+    let folder = scratch.create_with_rules(|rules| {
+        (rules.remembered_ids, rules.id_limit, rules.outage_grace_ms) = (4, 128, 0);
+    });
+    let earlier = Network::new(folder.network().manifest().clone().in_format(2)).unwrap();
+    fs::write(scratch.path("tallyport-dev/network.toml"), earlier.to_toml()).unwrap();
+    let dev = scratch.dev("--gateways 1");
+    let caller = Caller::spending(&scratch, 1);
+    let [before, key, after] = [-102, -101, -100].map(uuid);
+    for key in [&before, &after] {
+        caller.pay(key, "1:1", "2:1", 100).is_problem(402, "expired");
+    }
+    (0..8).for_each(|number| drop(caller.pay(&number.to_string(), "1:2", "2:2", 1).is(200)));
+    let lookup = format!("lookup {key} --as 1");
+    assert_eq!(scratch.json(&lookup, 3)["doubt"], "payroll");
+    drop(dev);
+
+    let dev = scratch.dev_with_clock("--no-gateways", "-1h");
+    let switch = "amend format 3 --without-counting --timeout 100";
+    Ran::of(scratch.command_with_clock(switch, "-1h")).exits(0);
+    drop(dev);
+    let _dev = scratch.dev("--no-gateways");
+    assert_eq!(scratch.json(&lookup, 3)["doubt"], "payroll");
+}
