@@ -16,6 +16,7 @@ use tallyport_protocol::{
     BlockDecisions, REPLICAS, SignatureBatch,
     catalog::{Filed, Summary},
     decode, encode_large,
+    term::Rank,
 };
 
 use super::History;
@@ -123,6 +124,24 @@ pub async fn has_unended(
         }
     }
     Ok(false)
+}
+
+/// The last block that any replica's copy in this store proves, of this segment or a later one.
+pub async fn last_unended(
+    archive: &Archive,
+    open: u64,
+    rng: &mut impl CryptoRng,
+) -> Result<Option<Rank>, StoreFailure> {
+    let (network, shard, mut last) = (archive.network(), archive.shard(), None);
+    for index in 0..REPLICAS as u8 {
+        let copy = Unended::of(archive, index);
+        let Some(number) = copy.number().await?.filter(|&it| it >= open) else { continue };
+        let blocks = copy.blocks(number, &(0..u64::MAX)).await?;
+        let mut certified = blocks.iter().rev().map(|it| &it.finality.certified);
+        let proved = certified.find(|it| it.verify_in_term(network, shard, rng).is_ok());
+        last = last.max(proved.map(|it| Rank::of(&it.header)));
+    }
+    Ok(last)
 }
 
 /// Deletes the copies that were set aside of the segments below this one.

@@ -180,7 +180,7 @@ pub(super) struct Head {
 
 /// The latest snapshot, and what has been shipped since.
 #[derive(Clone, Copy, Debug, BorshSerialize, BorshDeserializeBounded)]
-struct Base {
+pub(crate) struct Base {
     height: u64,
     mark: Mark,
     snapshot_bytes: u64,

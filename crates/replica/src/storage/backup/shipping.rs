@@ -8,7 +8,7 @@
 //!
 //! A turn adds a snapshot if there is no head, if the log does not reach back to the head, or if
 //! enough has been shipped since the last snapshot. Once it has read that snapshot back, it deletes
-//! all that is older than the one before. No date comes into that.
+//! all that is older than the one before. No date comes into that. The deleting is no part of the turn, since it can take minutes.
 //!
 //! No rebuild makes the history before a snapshot again, so that [goes first](History::upload_for_snapshot).
 //!
@@ -80,6 +80,9 @@ pub(crate) struct Shipper {
     /// The term whose amendments were last written, and whether that failed.
     noted_term: u32,
     has_note_failed: bool,
+    /// The latest snapshot that has been read back, until the deletion of what it makes needless begins.
+    saved: Option<Base>,
+    is_deleting: bool,
 }
 
 /// A part of a turn that has ended.
@@ -94,6 +97,10 @@ pub(crate) enum Step {
     },
     /// The store now reaches this height.
     Reached(u64),
+    /// A snapshot has been read back, and the store reaches it unless the write of the head has failed.
+    Saved(Base, Option<StoreFailure>),
+    /// What a snapshot made needless has been deleted, which is no part of a turn.
+    Deleted(Option<StoreFailure>),
     /// Another replica has saved a later snapshot meanwhile, and deleted this turn's.
     Overtaken,
     /// A term's amendments have been written, which is no part of a turn.
@@ -113,7 +120,9 @@ impl Step {
         match self {
             Self::Looked { failures, .. } => failures,
             Self::Failed(failure) => std::slice::from_ref(failure),
-            Self::Noted(failure) => failure.as_slice(),
+            Self::Noted(failure) | Self::Saved(_, failure) | Self::Deleted(failure) => {
+                failure.as_slice()
+            }
             Self::Reached(_) | Self::Overtaken => &[],
         }
     }
@@ -138,6 +147,8 @@ impl Shipper {
             last_aim: None,
             noted_term: 0,
             has_note_failed: false,
+            saved: None,
+            is_deleting: false,
         }
     }
 
@@ -228,6 +239,15 @@ impl Shipper {
                 self.has_note_failed = failure.is_some();
                 return None;
             }
+            Step::Saved(base, failure) => {
+                self.saved = Some(base);
+                let end = failure.map_or(Step::Reached(base.height), Step::Failed);
+                return self.step(end, chain, log, now, rng);
+            }
+            Step::Deleted(_) => {
+                self.is_deleting = false;
+                return self.delete_needless();
+            }
             Step::Overtaken => {}
             Step::Failed(_) if self.is_failing => {}
             Step::Failed(failure) => {
@@ -236,7 +256,14 @@ impl Shipper {
             }
         }
         self.due = Some(now + ROUND);
-        None
+        self.delete_needless()
+    }
+
+    /// Begins a deletion, if one is due and none is under way. What it leaves goes with the next snapshot's.
+    fn delete_needless(&mut self) -> Option<Work> {
+        let (archive, newest) = (self.archive.clone(), self.saved.take_if(|_| !self.is_deleting)?);
+        self.is_deleting = true;
+        Some(async move { Step::Deleted(delete_older(&archive, newest).await.err()) }.boxed())
     }
 }
 
@@ -355,8 +382,12 @@ impl Turn {
                 ));
             }
         };
-        Object::Head.put(archive, encode(&Head { latest: self.latest, base }).into()).await?;
-        Ok(Step::Reached(last))
+        let put =
+            Object::Head.put(archive, encode(&Head { latest: self.latest, base }).into()).await;
+        match self.snapshot {
+            Some(_) => Ok(Step::Saved(base, put.err())),
+            None => put.map(|()| Step::Reached(last)),
+        }
     }
 
     /// Returns the log upload's size, unless the log does not have its blocks.
@@ -428,7 +459,6 @@ impl Turn {
                 }
             }
         }
-        delete_older(archive, base(mark)).await?;
         Ok(Some(base(mark)))
     }
 

@@ -29,7 +29,10 @@ use futures::TryStreamExt;
 use itertools::Itertools;
 use serde_json::{Value, json};
 use tallyport::durable;
-use tallyport_archive::{Archive, ArchiveError, StoreFailure, history::has_unended};
+use tallyport_archive::{
+    Archive, ArchiveError, StoreFailure,
+    history::{has_unended, last_unended},
+};
 use tallyport_client::PULSE_PATIENCE;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{Header, Network, Receipt, ShardId, format, term::Rank};
@@ -279,7 +282,7 @@ fn read_receipt(network: &Network, path: &PathBuf) -> Result<Receipt> {
     read().with_context(|| path.display().to_string())
 }
 
-/// The last block that is certified in any sound segment that had not ended by `ledger`. Any later segments
+/// The last block that is certified in any sound segment that had not ended by `ledger`, or in a copy of an open one. Any later segments
 /// that prove nothing are added to `spoiled`.
 pub(super) async fn last_in_segments(
     archives: &[Archive],
@@ -288,6 +291,7 @@ pub(super) async fn last_in_segments(
 ) -> Result<Option<Rank>> {
     let (open, mut last) = (ledger.catalog().open_segment(), None);
     for archive in archives {
+        last = last.max(last_unended(archive, open, &mut rand::rng()).await?);
         let numbers = archive.list().await?.into_iter().rev().flat_map(Iterator::rev);
         for number in numbers.take_while(|&number| number >= open) {
             match walk::prove(archive, number, None).await {

@@ -1,4 +1,4 @@
-//! A rebuild takes neither a genesis nor one of two chains for a shard's last state.
+//! A rebuild takes no genesis, no rival chain and no overtaken block for a shard's last state.
 
 use std::fs;
 
@@ -73,4 +73,23 @@ fn a_longer_chain_is_not_taken_while_a_store_shows_another() {
     scratch.shell("rm -r tallyport-dev/archive; mv own tallyport-dev/archive").exits(0);
     rebuild("").exits(0);
     scratch.run("archive resume rebuilt/0.backup --accept-loss-after 2").exits(0);
+}
+
+#[test]
+fn a_later_commit_in_the_copy_of_an_open_segment_refuses_the_way_back() {
+    let scratch = Scratch::new();
+    let mut past = Past::new(&scratch);
+    past.pay_at([days_ago(5)]);
+    past.snapshot();
+    let rebuild = || scratch.run("archive rebuild --shard 0 --out rebuilt --json");
+    rebuild().exits(0);
+
+    past.block(days_ago(4), [transfer("1:1", &["2:1"], 7, "")]);
+    fs::create_dir(past.path("unended")).unwrap();
+    fs::write(past.path("unended/4"), tallyport_protocol::encode(&(1_u64, &past.blocks[1])))
+        .unwrap();
+    refused(rebuild(), "a segment has block 3");
+    scratch.shell("rm -r tallyport-dev/replicas/*/data").exits(0);
+    let resume = scratch.run("archive resume rebuilt/0.backup --accept-loss-after 2");
+    resume.exits(1).says("archive has block 3");
 }
