@@ -69,7 +69,7 @@ Three smaller trials also held:
 
 ## Runs that do not count
 
-- The very first run used an unfinished build, and ended when `archive rebuild` refused: shard 0 had taken a message that the backup lacked. That was not traced, and it did not recur.
+- The very first run used an unfinished build, and ended when `archive rebuild` refused: shard 0 had taken a message that the backup lacked. It did not recur, and was [traced later](a-refused-rebuild.md).
 - Seeds 1 and 2 ran before there were undated keys, with 20,011 calls. Seed 1 held. **On seed 2 the judge was wrong.** It objected to two answers of `ACSC` for a payment that the resume then undid, though both came before any shard had executed that resume.
   It now excuses the answers about those 18 debts that end before `amend resume` does, and no later one.
 
