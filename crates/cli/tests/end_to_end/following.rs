@@ -172,7 +172,9 @@ fn programs_that_followed_a_lost_shards_abandoned_amendment_follow_the_council()
     let (_dev, replicas) =
         (scratch.dev(&format!("{TWO_SHARDS} --no-gateways")), scratch.replicas());
     mislead(&scratch, &replicas, "suspend 3");
-    scratch.shell("for dir in command gateway member; do cp -r misled $dir; done").exits(0);
+    scratch
+        .shell("for dir in command gateway latecomer member; do cp -r misled $dir; done")
+        .exits(0);
     let _gateway = Process::start(&scratch, "--dir gateway --as 0");
 
     halt_and_tell(&scratch, &replicas);
@@ -182,6 +184,7 @@ fn programs_that_followed_a_lost_shards_abandoned_amendment_follow_the_council()
     scratch.run("amend --dir member show next").exits(2).says("abandoned");
     scratch.json("amend --dir member show next", 0);
     scratch.json("amend --dir council suspend 1", 0);
+    drop(Process::start(&scratch, "--dir latecomer --as 0"));
     scratch.run("balance --dir command --timeout 2 0:1");
     scratch.json("transfer --dir command --from 0:1=1.00 --to 2:1=1.00", 0);
     eventually("the gateway serves in the new epoch", || {

@@ -83,7 +83,11 @@ pub async fn run(args: Args, format: Format) -> Result<Answer> {
     }
     let keys = keys(&folder, &ids)?.into_iter();
     // Its pools are made by where the cooperatives live.
-    folder.follow_within(folder.start_patience())?;
+    let folder = match folder.follow_within(folder.start_patience()) {
+        Ok(_) => folder,
+        // It had an amendment that has been abandoned, and its file has been put right.
+        Err(_) => NetworkFolder::open(&args.dir)?,
+    };
     let settings = keys
         .map(|key| settings(&folder, key, args.cached_entries, args.max_disk_gib, args.max_pending))
         .collect();
