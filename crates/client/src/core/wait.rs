@@ -416,19 +416,26 @@ impl Wait {
     /// The word of more than f replicas that the id is too old ends the wait. Until then it asks the next at once.
     ///
     /// A shard cannot tell an id that it has pruned from one whose credit it has yet to take. So its word counts only
-    /// once it has certified that it took all that home had sent by its commit. Returns whether that must be found out.
-    pub fn too_old(&mut self, now: Moment, from: ReplicaId, routes: &mut Routes) -> bool {
+    /// once it has certified that it took all that home had sent by its commit. If that must be found out, returns the shard
+    /// that made the commit, which may be a former home.
+    pub fn too_old(
+        &mut self,
+        now: Moment,
+        from: ReplicaId,
+        routes: &mut Routes,
+    ) -> Option<ShardId> {
         if from.shard != self.home && !self.awaits_former(from.shard) {
             let is_old = self.call != Call::New || self.began + DELIVERY <= now;
-            let Some(commit) = self.proofs.of_home().filter(|_| is_old) else { return false };
-            if !routes.deliveries.has_arrived(commit.finality.header(), from.shard) {
-                return self.hear(from).is_some_and(|talk| talk.doubted.insert(from));
+            let commit = self.proofs.of_home().filter(|_| is_old)?.finality.header();
+            if !routes.deliveries.has_arrived(commit, from.shard) {
+                let home = commit.shard;
+                return self.hear(from)?.doubted.insert(from).then_some(home);
             }
         }
         if self.hear(from).is_some_and(|talk| talk.said_too_old.insert(from)) && !self.is_over() {
             self.ask_next(now, from.shard, routes);
         }
-        false
+        None
     }
 
     /// Whether it has its outcome, or never will.

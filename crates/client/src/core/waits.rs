@@ -236,10 +236,10 @@ impl Waits {
         from: ReplicaId,
         key: RequestKey,
         routes: &mut Routes,
-    ) -> bool {
-        let mut is_doubted = false;
-        self.update_all(key, |wait, _, _| is_doubted |= wait.too_old(now, from, routes));
-        is_doubted
+    ) -> Option<ShardId> {
+        let mut home = None;
+        self.update_all(key, |wait, _, _| home = wait.too_old(now, from, routes).or(home));
+        home
     }
 
     /// Ends the lookups of an id that nobody awaits, and that have nothing from home.

@@ -226,7 +226,7 @@ async fn too_old_ends_a_wait_only_when_more_than_f_replicas_of_the_shard_say_it(
 }
 
 /// A shard's status long after home's commits, which were in its 7th batch. These shards have taken only six.
-fn an_hour_later(stage: &Stage, shard: ShardId, behind: &[ShardId]) -> Box<Status> {
+pub fn an_hour_later(stage: &Stage, shard: ShardId, behind: &[ShardId]) -> Box<Status> {
     let received = 7 - u64::from(behind.contains(&shard));
     let streams = vec![StreamHead { sent: 7, received, ..StreamHead::default() }; 3];
     let mut header = stage.shards.block(shard, 99, &[]).finality.certified.header;
@@ -415,7 +415,7 @@ async fn the_driver_outlives_the_last_handle_only_while_something_is_outstanding
     assert!(!still_waits(&stage.driver).await);
 }
 
-fn body(signed: &SignedRequest) -> ToClient {
+pub fn body(signed: &SignedRequest) -> ToClient {
     ToClient::Requests(vec![signed.clone()])
 }
 

@@ -14,6 +14,7 @@ use tallyport_protocol::{
 use tokio::{spawn, time::Instant};
 
 use crate::{
+    decisions::{an_hour_later, body},
     epochs::{founding, key},
     shards::{Block, Shards},
     stage::{HOME, Stage, pass, still_waits},
@@ -255,4 +256,24 @@ async fn reports_that_do_need_a_silent_former_home_fail_together() {
     let reports = join_all((0..18).map(|_| statements.period_as_seen(&(0..LEFT_MS)))).await;
     assert!(reports.iter().all(|it| matches!(it, Err(Error::Unavailable(HOME)))));
     assert!(began.elapsed() < 2 * Config::default().deadline, "{:?}", began.elapsed());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_homes_commit_that_its_payees_shard_has_pruned_is_too_old_and_not_in_flight() {
+    let (stage, giver) = (stage(), ShardId(2));
+    let request = stage.transfer(&[2]);
+    let (key, before) = (request.request.key, move_to(&stage, NEW_HOME));
+    let statuses = [0, 1, 2].map(|shard| an_hour_later(&stage, ShardId(shard), &[]));
+    stage.script(move |replica, message| match *message {
+        ToReplica::Status(serial) => {
+            Some(ToClient::Status(serial, statuses[replica.shard.index()].clone()))
+        }
+        ToReplica::Lookup(_) if replica.shard == giver => Some(ToClient::TooOld(vec![key])),
+        _ => None,
+    });
+    let call = spawn(stage.client.lookup(key));
+    say(&stage, (HOME, before), &request, Outcome::Committed);
+    stage.say(HOME.replica(0), body(&request));
+    let answer = call.await.unwrap().err();
+    assert!(matches!(answer, Some(Error::Unknown { too_old: true, .. })), "{answer:?}");
 }
