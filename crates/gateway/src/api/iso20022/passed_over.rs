@@ -47,8 +47,38 @@ impl Element {
     pub fn pass_over(&mut self, list: List) {
         for (parent, names) in list {
             for name in *names {
-                while self.take(&format!("{parent}{name}")).is_some() {}
+                self.remove_all(&format!("{parent}{name}"));
             }
         }
+    }
+
+    /// Removes every element at `path`, and any parent which that leaves empty, in one pass. Returns whether there was one.
+    fn remove_all(&mut self, path: &str) -> bool {
+        let (name, rest) = path.split_once('/').unwrap_or((path, ""));
+        let mut has_removed = false;
+        self.children.retain_mut(|child| {
+            let is_hit = child.name == name && (rest.is_empty() || child.remove_all(rest));
+            has_removed |= is_hit;
+            !(is_hit && (rest.is_empty() || child.is_empty()))
+        });
+        has_removed
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::{
+        super::xml::{branch, leaf},
+        *,
+    };
+
+    /// One at a time, these would take hours.
+    #[test]
+    fn a_million_elements_are_passed_over_in_one_pass() {
+        let kinds = (0..1_000_000).map(|_| leaf("SvcLvl", ""));
+        let header = branch("GrpHdr", [leaf("MsgId", "M"), branch("PmtTpInf", kinds)]);
+        let mut body = branch("Body", [header]).unwrap();
+        body.pass_over(GROUP);
+        assert_eq!(Some(body), leaf("Body/GrpHdr/MsgId", "M"));
     }
 }
