@@ -3,10 +3,10 @@
 
 use std::{ffi::OsStr, ops::RangeInclusive, os::unix::ffi::OsStrExt};
 
-use futures::future::try_join_all;
-use tallyport_protocol::{Domain, RequestId, RequestKey};
+use futures::{StreamExt, TryStreamExt, future::ready, stream};
+use tallyport_protocol::{Domain, Entry, RequestId, RequestKey};
 
-use crate::{Client, Error};
+use crate::{Client, Error, Selection};
 
 const NAME: Domain = Domain::new("tallyport payroll name");
 
@@ -16,7 +16,13 @@ const NAME_MASK: u64 = (1 << 46) - 1;
 const VARIANT: u128 = 0b10 << 62;
 
 /// A payroll's runs are looked for from this long before its key's time, which allows for clocks.
-pub const KEY_MARGIN_MS: u64 = 600_000;
+const KEY_MARGIN_MS: u64 = 600_000;
+
+/// A payroll that left no note is looked for among so many entries from its key's time on.
+const KEY_ENTRIES: usize = 1_024;
+
+/// How many notes are looked up at once.
+const LOOKUPS: usize = 64;
 
 /// A note is dated at the end of such a period.
 const PERIOD_MS: u64 = 30 * 86_400_000;
@@ -27,14 +33,14 @@ const ON_ROLL: u16 = u16::MAX;
 /// The period in which 2026 began. No program made a note before.
 const FIRST_PERIOD: u64 = 681;
 
-/// Those in which a note may have been made since a time. Another machine's clock may be in the next.
-pub fn periods(since_ms: u64, now_ms: u64) -> RangeInclusive<u64> {
-    let present = now_ms / PERIOD_MS;
-    FIRST_PERIOD.min(present).max(since_ms / PERIOD_MS)..=present + 1
+/// Those in which a note may have been made between two dates. Another machine's clock may be in the next.
+pub fn periods(since_ms: u64, until_ms: u64) -> RangeInclusive<u64> {
+    let last = until_ms / PERIOD_MS;
+    FIRST_PERIOD.min(last).max(since_ms / PERIOD_MS)..=last + 1
 }
 
 /// A payroll's name, as its ids have it.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Name(u64);
 
 impl Name {
@@ -58,17 +64,41 @@ impl Name {
 }
 
 impl Client {
-    /// Whether a payroll has been run under an id that home [never decided](Error::NeverDecided).
+    /// Whether a payroll can have been run under a key, which none can since format 3.
+    pub async fn may_be_payrolls_key(&self, key: RequestKey) -> Result<bool, Error> {
+        Ok(self.dates_of_runs(key).await?.is_some())
+    }
+
+    /// Whether a payroll is known to have been run under an id that home [never decided](Error::NeverDecided).
     pub async fn is_payrolls_key(&self, key: RequestKey) -> Result<bool, Error> {
+        let Some(dates_ms) = self.dates_of_runs(key).await? else { return Ok(false) };
         let name = Name::of(key.id.to_string().as_ref());
-        let since_ms = key.id.time_ms().saturating_sub(KEY_MARGIN_MS);
         let has_note = |period| async move {
             match self.find(RequestKey { id: name.note(period, ON_ROLL), ..key }).await {
                 Err(Error::NeverDecided(_) | Error::Unknown { too_old: true, .. }) => Ok(false),
                 found => found.map(|it| it.is_some()),
             }
         };
-        let periods = periods(since_ms, self.shared.clock.unix_ms());
-        Ok(try_join_all(periods.map(has_note)).await?.contains(&true))
+        let notes = stream::iter(periods(*dates_ms.start(), *dates_ms.end())).map(has_note);
+        if notes.buffer_unordered(LOOKUPS).try_any(ready).await? {
+            return Ok(true);
+        }
+        // Release 0.2.0 left no note, but most payrolls were run as soon as their keys were made.
+        let since = Selection { dates_ms: key.id.time_ms()..u64::MAX, ..Selection::default() };
+        let is_its = |it: &Entry| it.key.id.era().is_some() && Name::in_id(it.key.id) == name;
+        let statements = self.statements(key.submitter, ())?;
+        let (page, _) = statements.page_of_kept(&since, KEY_ENTRIES).await?;
+        Ok(page.entries.iter().any(is_its))
+    }
+
+    /// The dates in which a payroll can have been run under a key, if there are any.
+    async fn dates_of_runs(&self, key: RequestKey) -> Result<Option<RangeInclusive<u64>>, Error> {
+        if self.network().first().has_format_3() {
+            return Ok(None);
+        }
+        let count = self.statement(key.submitter, u64::MAX).await?;
+        let earlier = self.statements(key.submitter, ())?.earlier_dates(&count).await?;
+        let dates_ms = key.id.time_ms().saturating_sub(KEY_MARGIN_MS)..=earlier.furthest_ms();
+        Ok((count.switch.is_none() || !dates_ms.is_empty()).then_some(dates_ms))
     }
 }

@@ -4,7 +4,6 @@ its versions, which share a reference. docs/payroll.md allows no payee of it to 
 
 import itertools
 import json
-import re
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
@@ -107,7 +106,7 @@ class Run:
         words = [cluster.binaries / "tallyport", "payroll", version.path, "--dir", machine, *flags]
         family, currency = version.family, cluster.scenario.currency
         words += describe(version.path, family.employer, family.reference, currency)
-        if "--correction" in flags:  # A careless clerk copies the figure from the last refusal.
+        if "--correction" in flags:  # A careless clerk tries the total, and then the new lines'.
             unpaid = version.unpaid or total_of(version.path)
             words += ["--expect-unpaid", f"{unpaid} {currency}".strip()]
         self.process = subprocess.Popen(
@@ -125,8 +124,10 @@ class Run:
         except subprocess.TimeoutExpired:
             self.process.kill()
             output = self.process.communicate()[0]
-        if unpaid := re.search(r"under this name add up to ([\d.]+)( [A-Z]{3})?,", output):
-            self.version.unpaid = unpaid[1]
+        if "than --expect-unpaid" in output:
+            old = {line[1:] for line in self.version.family.original.lines}
+            new = sum(line[2] for line in self.version.lines if line[1:] not in old)
+            self.version.unpaid = None if self.version.unpaid else f"{new // 100}.{new % 100:02}"
         self.version.family.cluster.note(
             "version run",
             family=self.version.family.reference,
@@ -148,7 +149,7 @@ def meddle(nemesis):
         machines, version, runs = [family.new_machine()], family.original, []
         for _ in range(1 if kind == "malformed" else chance.randint(2, 5)):
             is_correction = len(family.versions) > 1 and chance.random() < 0.5
-            if is_correction:  # This one learns what is unpaid, unless all is.
+            if is_correction:  # This one is refused, unless all is unpaid.
                 Run(version, machines[-1], "--correction").end(chance.choice((0.5, 2)))
             runs.append(Run(version, machines[-1], *["--correction"] * is_correction))
             if kind != "malformed" and chance.random() < 0.25:

@@ -80,7 +80,11 @@ fn next_weeks_file_of_the_same_name_does_not_pay_the_newcomer_alone() {
     scratch.run(&write_lines(&scratch, "week", "0:1,1:1,100\n0:1,1:2,20\n")).exits(0);
     let next = |name| write_lines(&scratch, name, "0:1,1:3,3\n0:1,1:1,100\n0:1,1:2,20\n");
     scratch.run(&next("week")).exits(2).says("add --correction").says("A new --name");
-    scratch.run(&correct(&next("week"), "1.23")).exits(2).says("add up to 0.03");
+    for (unpaid, words) in [("1.23", "less"), ("0.04", "less"), ("0.02", "more")] {
+        let refusal = scratch.run(&correct(&next("week"), unpaid)).exits(2);
+        // The figure must come from the books.
+        assert!(!refusal.says(&format!("add up to {words} than")).stderr.contains("0.03"));
+    }
     assert_eq!(scratch.json(&next("week-2"), 0)["paid_now"], 3);
     assert_eq!(scratch.balance("0:1"), (OPENING - 243, 0));
 }

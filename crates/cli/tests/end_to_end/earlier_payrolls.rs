@@ -138,7 +138,7 @@ fn a_payrolls_key_is_found_if_it_is_given_as_the_name() {
 }
 
 /// Leaves a note of a payroll of format 2. The first was of a decline, and the last of a key whose time home had forgotten.
-fn note_a_payroll(folder: &NetworkFolder, key: &str, number: u16) {
+pub fn note_a_payroll(folder: &NetworkFolder, key: &str, number: u16) {
     let (submitter, now_ms) = (CooperativeId(1), unix_ms());
     let id = Name::of(key.as_ref()).note(*periods(now_ms, now_ms).start(), number);
     let body = Transfer::redemption(Leg { account: AccountId::new(1, 0), amount: Amount(1) });

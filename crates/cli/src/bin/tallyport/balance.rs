@@ -26,7 +26,12 @@ pub struct Args {
 pub async fn run(Args { account: id, moment, session }: Args) -> Result<Answer> {
     let session = Session::open(&session)?;
     let client = session.connect_to_read(id)?;
-    let answer = read(&session, &client, id, moment).await;
+    let answer = loop {
+        let reading = read(&session, &client, id, moment);
+        if let Ok(answer) = client.unless_resumed(client.network(), reading).await {
+            break answer;
+        }
+    };
     answer.or_else(|error| session.unanswered(error))
 }
 

@@ -5,7 +5,7 @@
 
 use anyhow::{Context, Result};
 use futures::FutureExt;
-use tallyport_client::{Client, Error, Sought, UndatedKey, payrolls::KEY_MARGIN_MS};
+use tallyport_client::{Client, Error, Sought, UndatedKey};
 use tallyport_protocol::{AccountId, CooperativeId, Entry, RequestKey, RequestName};
 use tokio::time::{Instant, timeout_at};
 
@@ -116,7 +116,7 @@ async fn by_name(
         Ok(found) => found.request().is_placeholder(),
         // No request had a payroll's key as its id, and no note need show that it was one.
         Err(Error::NeverDecided(_)) if filed.is_empty() && body.is_none() => {
-            timeout_at(deadline, may_be_payrolls(&client, key))
+            timeout_at(deadline, client.may_be_payrolls_key(key))
                 .await
                 .context("the ledger did not show in time whether this may be a payroll's key")??
         }
@@ -218,19 +218,6 @@ fn foreign(session: &Session, key: RequestKey, entries: &[Entry]) -> Answer {
             .paragraph("  It has committed, as these certified entries of yours show:")
             .paragraph(statement::to_table(entries, session.network().exponent())),
     }
-}
-
-/// Whether a payroll can have been run under a key, which none can since format 3.
-async fn may_be_payrolls(client: &Client, key: RequestKey) -> Result<bool, Error> {
-    if client.network().first().has_format_3() {
-        return Ok(false);
-    }
-    let count = client.statement(key.submitter, u64::MAX).await?;
-    if count.switch.is_none() {
-        return Ok(true);
-    }
-    let dates = client.statements(key.submitter, ())?.earlier_dates(&count).await?;
-    Ok(key.id.time_ms() < dates.furthest_ms() + KEY_MARGIN_MS)
 }
 
 fn of_payroll(key: RequestKey) -> Answer {

@@ -49,7 +49,8 @@ pub async fn run(args: Args) -> Result<Answer> {
         }
         None => {
             let client = session.connect_as_auditor()?;
-            of_all(&session, &client, &dates_ms).await
+            let reading = of_all(&session, &client, &dates_ms);
+            client.unless_resumed(client.network(), reading).await.flatten()
         }
     };
     match report {

@@ -111,7 +111,8 @@ impl Session {
         self.deadline.patience(self.timeout)
     }
 
-    /// Does `work`, however long it takes, unless no replica of one of these shards answers within the timeout.
+    /// Does `work`, however long it takes, unless no replica of one of these shards answers within the timeout,
+    /// or a resume may have undone what it has read.
     pub async fn unless_silent<T>(
         &self,
         client: &Client,
@@ -131,7 +132,7 @@ impl Session {
         };
         tokio::select! {
             biased;
-            done = work => done,
+            done = client.unless_resumed(client.network(), work) => done?,
             Err(silence) = try_join_all(shards.into_iter().map(hear)) => Err(silence),
         }
     }

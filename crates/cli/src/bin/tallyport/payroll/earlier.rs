@@ -2,22 +2,25 @@
 //!
 //! The latter had a hash of their [name](Name) in each id, which was bound to an era. Format 3 starts no such
 //! id, so what they have paid is final, and is in their payers' statements. Their declines are in notes.
+//!
+//! What came before the switch is known by the entries' numbers, since clocks may have been wrong. A payroll is found by its
+//! name in its accounts' statements. One that may have been run in its own days is also found by [its lines](resembling).
 
 use std::{
-    collections::{BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap},
     ffi::OsStr,
-    ops::Range,
 };
 
 use anyhow::Result;
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use tallyport::durable;
 use tallyport_client::{
-    Client, Error, IdempotencyKey, Selection, Statement,
+    Client, Error, IdempotencyKey, Selection,
     payrolls::{Name, periods},
-    unix_ms,
 };
-use tallyport_protocol::{AccountId, Entry, Network, Once, Request, RequestKey, Side, Transfer};
+use tallyport_protocol::{
+    AccountId, CooperativeId, Entry, Network, Once, Request, RequestKey, Side, Transfer,
+};
 
 use super::{
     Args,
@@ -37,6 +40,9 @@ const PAGE_ENTRIES: usize = 16_384;
 
 /// How many accounts' statements are read at once.
 const READERS: usize = 8;
+
+/// How many of a cooperative's entries are read on a side of the switch where nothing shows how far to read.
+const NEARBY_ENTRIES: u64 = 65_536;
 
 const TAKE_OUT: &str =
     "take out every line that the statements show paid, and give the rest a new name";
@@ -80,26 +86,33 @@ pub async fn check_payments(
     let texts = Vec::from_iter(texts.map(|it| (Name::of(it), it)));
     let names = Vec::from_iter(texts.iter().map(|it| it.0));
     let accounts = sheet.accounts(occasion.employer);
-    let (mut used, mut switched_ms) = (Vec::new(), 0);
+    let (mut used, mut debits) = (Vec::new(), Vec::new());
     for submitter in BTreeSet::from_iter(accounts.iter().map(|it| it.cooperative)) {
         await_pulse(client, submitter, session.timeout).await?;
-        let Statement { switch, holds, .. } = client.statement(submitter, u64::MAX).await?;
-        // Another shard may have committed a debit that this one still only holds.
-        let switch = switch.filter(|_| holds.is_none()).ok_or_else(awaits_switch)?;
-        switched_ms = switch.date_ms.max(switched_ms);
-        let ids = periods(0, switched_ms).flat_map(|at| names.iter().map(move |it| it.note(at, 0)));
-        let notes = try_join_all(ids.map(|id| find(client, RequestKey { submitter, id }))).await?;
+        let members = accounts.iter().filter(|it| it.cooperative == submitter).map(|it| it.member);
+        let is_wanted = |it: &Entry| match accounts.binary_search(&it.account) {
+            Ok(_) => names.contains(&name_of(it)) || it.time_ms >= occasion.date_ms,
+            Err(_) => names.contains(&name_of(it)),
+        };
+        let (found, furthest_ms) =
+            old_debits(client, submitter, members.collect(), occasion.date_ms, is_wanted).await?;
+        debits.extend(found);
+        let ids = periods(0, furthest_ms).flat_map(|at| names.iter().map(move |it| it.note(at, 0)));
+        let notes = stream::iter(ids).map(|id| find(client, RequestKey { submitter, id }));
+        let notes: Vec<_> = notes.buffer_unordered(WINDOW).try_collect().await?;
         used.extend(notes.into_iter().flatten().map(|it| Name::in_id(it.key.id)));
     }
-    // Wages are often paid before their day. After an outage, a debit that was held at the switch is applied later.
-    let dates_ms = occasion.date_ms.saturating_sub(EARLIEST_MS)..switched_ms + 30 * DAY_MS;
-    let reading = stream::iter(accounts).map(|it| debits(client, it, &names, dates_ms.clone()));
-    let debits: Vec<Entry> = reading.buffered(READERS).try_concat().await?;
-    used.extend(debits.iter().map(|it| Name::in_id(it.key.id)));
+    let (mut debits, others): (Vec<_>, Vec<_>) = debits
+        .into_iter()
+        .partition(|it| names.contains(&name_of(it)) && accounts.contains(&it.account));
+    debits.extend(resembling(client, sheet, others, &accounts).await?);
+    used.extend(debits.iter().map(name_of));
     let texts = Vec::from_iter(texts.iter().filter(|it| used.contains(&it.0)).map(|it| it.1));
-    if texts.is_empty() {
-        return Ok(());
-    }
+    let (which, other) = match (&texts[..], &debits[..]) {
+        ([], []) => return Ok(()),
+        ([], _) => ("with this file's lines since its --date".to_owned(), "a later --date"),
+        _ => (format!("named {texts:?}"), "or its file another name"),
+    };
 
     let way_on = match unpaid(client, sheet, &debits).await?.filter(|_| !has_lines) {
         Some(rest) if rest.is_empty() => "every line is paid".to_owned(),
@@ -111,42 +124,91 @@ pub async fn check_payments(
         None => TAKE_OUT.to_owned(),
     };
     Err(Stop::Refusal(Refusal::Other(format!(
-        "an earlier release has run a payroll named {texts:?}, which has made {} here.\n{}\nThis \
+        "an earlier release has run a payroll {which}, which has made {} here.\n{}\nThis \
          release cannot go on with it. If this is that payroll, {way_on}.\nOnly if it is another \
-         occasion, give it or its file another name.",
+         occasion, give it {other}.",
         count(debits.len(), "debit"),
         statement::to_table(&debits[..debits.len().min(20)], client.network().exponent()),
     ))))
 }
 
-/// An account's debits under these names, in these dates and as far before them as entries are kept.
-async fn debits(
+fn name_of(debit: &Entry) -> Name {
+    Name::in_id(debit.key.id)
+}
+
+/// The wanted debits of earlier releases' payrolls, and the furthest date that the cooperative had before the switch.
+///
+/// It reads all that is kept of these members up to the switch, and goes on for the debits that were held then. If a
+/// payroll of `date_ms` could be run before the switch, it also reads the other members' last entries.
+async fn old_debits(
     client: &Client,
-    AccountId { cooperative, member }: AccountId,
-    names: &[Name],
-    dates_ms: Range<u64>,
-) -> Result<Vec<Entry>, Stop> {
-    let (statements, mut found) = (client.statements(cooperative, ())?, Vec::new());
-    let kept_ms = unix_ms().saturating_sub(client.network().shortest_retention_ms(0)) + DAY_MS;
-    let mut selection =
-        Selection { member: Some(member), dates_ms: 0..dates_ms.end, ..Selection::default() };
-    while !selection.dates_ms.is_empty() {
-        let page = match statements.page(&selection, PAGE_ENTRIES).await {
-            Err(Error::TooOld { .. }) if selection.dates_ms.start == 0 => {
-                selection.dates_ms.start = kept_ms.min(dates_ms.start);
-                continue;
+    cooperative: CooperativeId,
+    members: Vec<u64>,
+    date_ms: u64,
+    is_wanted: impl Fn(&Entry) -> bool,
+) -> Result<(Vec<Entry>, u64), Stop> {
+    let count = client.statement(cooperative, u64::MAX).await?;
+    // Another shard may have committed a debit that this one still only holds.
+    count.switch.filter(|_| count.holds.is_none()).ok_or_else(awaits_switch)?;
+    let statements = client.statements(cooperative, ())?;
+    let earlier = statements.earlier_dates(&count).await?;
+    let own_days = date_ms.saturating_sub(EARLIEST_MS)..earlier.furthest_ms().saturating_add(1);
+    // Nothing says when the last held debit was applied, but no cooperative moves before that.
+    let mut until = count.departures.first().map_or(count.latest, |it| it.entries);
+    if own_days.is_empty() {
+        until = until.min(earlier.entries + NEARBY_ENTRIES);
+    }
+    let own = |&it| Selection { member: Some(it), until, ..Selection::default() };
+    let after = earlier.entries.saturating_sub(NEARBY_ENTRIES);
+    let anyones = Selection { after, until: earlier.entries, ..Selection::default() };
+    let selections = members.iter().map(own).chain((!own_days.is_empty()).then_some(anyones));
+
+    let reading = stream::iter(selections).map(async |mut selection| {
+        let mut found = Vec::new();
+        loop {
+            let (page, horizon) = statements.page_of_kept(&selection, PAGE_ENTRIES).await?;
+            if horizon.is_some() && selection.member.is_some() && !own_days.is_empty() {
+                statements.stretches(0, &own_days).await?;
             }
-            Err(error @ Error::TooOld { .. }) => {
-                let why = format!("An earlier release may have paid it, and {error}.\nSo");
-                return Err(Stop::Obstacle("too_old", format!("{why} {TAKE_OUT} and date.")));
+            let old = page.entries.iter().filter(|it| it.key.id.era().is_some());
+            found.extend(old.filter(|it| it.side == Side::Debit && is_wanted(it)).cloned());
+            selection.advance(&page);
+            if !page.has_more() {
+                return Ok(found);
             }
-            page => page?,
-        };
-        let own = page.entries.iter().filter(|it| names.contains(&Name::in_id(it.key.id)));
-        found.extend(own.filter(|it| it.side == Side::Debit && it.key.id.era().is_some()).cloned());
-        selection.after = page.next;
-        if !page.has_more() {
-            break;
+        }
+    });
+    let mut found = match reading.buffered(READERS).try_concat().await {
+        Err(error @ Error::TooOld { .. }) => {
+            let why = format!("An earlier release may have paid it, and {error}.\nSo");
+            return Err(Stop::Obstacle("too_old", format!("{why} {TAKE_OUT} and date.")));
+        }
+        found => found?,
+    };
+    found.sort_by_key(|it| it.number);
+    found.dedup_by_key(|it| it.number);
+    Ok((found, earlier.furthest_ms()))
+}
+
+/// The debits of those payrolls that have paid nothing but this file's lines. Each has either its name and another
+/// payer, or one of its `accounts` and another name, such as a `--key` that nobody has given.
+async fn resembling(
+    client: &Client,
+    sheet: &Sheet,
+    debits: Vec<Entry>,
+    accounts: &[AccountId],
+) -> Result<Vec<Entry>, Error> {
+    let (mut payrolls, mut found) = (BTreeMap::<_, Vec<_>>::new(), Vec::new());
+    for debit in debits {
+        let stranger = Some(debit.account).filter(|it| !accounts.contains(it));
+        payrolls.entry((name_of(&debit), stranger)).or_default().push(debit);
+    }
+    for debits in payrolls.into_values() {
+        // One payment tells most payrolls apart.
+        if unpaid(client, sheet, &debits[..1]).await?.is_some()
+            && unpaid(client, sheet, &debits).await?.is_some()
+        {
+            found.extend(debits);
         }
     }
     Ok(found)

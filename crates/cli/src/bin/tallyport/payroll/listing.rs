@@ -79,7 +79,7 @@ impl Listing {
             (None, Some(_)) if !self.is_of(plan) => refuse(Refusal::OtherFile),
             // A correction that is run again may have paid a part.
             (Some(said), _) if unpaid > said || (unpaid < said && !is_rerun) => {
-                refuse(Refusal::OtherUnpaid(unpaid))
+                refuse(Refusal::OtherUnpaid { unpaid, said })
             }
             _ => Ok(()),
         }

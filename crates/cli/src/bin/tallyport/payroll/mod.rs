@@ -145,7 +145,7 @@ pub async fn run(args: Args) -> Result<Answer> {
     };
     let stop = match paying.await {
         Err(Stop::Refusal(refusal)) if payments.iter().all(|it| it.sent.is_empty()) => {
-            bail!(refusal.describe(flags.exponent));
+            bail!(refusal.describe());
         }
         paid => paid.err(),
     };

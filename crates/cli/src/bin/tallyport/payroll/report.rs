@@ -71,9 +71,8 @@ impl<'a> Run<'a> {
 
     /// Its name in JSON, and what it means to whoever runs the payroll.
     fn describe(&self, stop: &Stop) -> (&'static str, String) {
-        let exponent = self.session.network().exponent();
         let (name, why) = match stop {
-            Stop::Refusal(it) => return ("refused", it.describe(exponent)),
+            Stop::Refusal(it) => return ("refused", it.describe()),
             Stop::Superseded => return ("superseded", SUPERSEDED.to_owned()),
             Stop::Obstacle(name, why) => return (name, why.clone()),
             Stop::Doubt(doubt) => doubt.describe(self.session.timeout),

@@ -1,7 +1,7 @@
 //! Why a run does not finish its payroll.
 
 use tallyport_client::Error;
-use tallyport_protocol::{Amount, Exponent, RequestName, Void};
+use tallyport_protocol::{Amount, RequestName, Void};
 use tokio::time::error::Elapsed;
 
 use crate::{ending::Doubt, layout::date};
@@ -49,7 +49,10 @@ pub enum Refusal {
     OtherFile,
     NothingToCorrect,
     /// This much is unpaid, which is not what the caller has said.
-    OtherUnpaid(Amount),
+    OtherUnpaid {
+        unpaid: Amount,
+        said: Amount,
+    },
     Other(String),
 }
 
@@ -79,7 +82,7 @@ impl Stop {
 }
 
 impl Refusal {
-    pub fn describe(&self, exponent: Exponent) -> String {
+    pub fn describe(&self) -> String {
         match self {
             Self::OtherDate(date_ms) => format!(
                 "this name has been used with --date {}.\nIf this is still that payroll, give that \
@@ -97,12 +100,12 @@ impl Refusal {
             Self::NothingToCorrect => "there is nothing to correct: this employer has not used this \
                 name.\nCheck both. Only if they are right, leave out --correction and --expect-unpaid."
                 .to_owned(),
-            Self::OtherUnpaid(unpaid) => format!(
-                "the lines that are unpaid under this name add up to {}, and not to --expect-unpaid. \
-                 Declined lines are among them.\nCompare the file with the statements, and take out \
-                 any line that you have paid in another way. A line that was returned still counts as \
-                 paid.",
-                exponent.show(*unpaid),
+            // Whoever copied the sum from here would pay again what was paid in another way.
+            Self::OtherUnpaid { unpaid, said } => format!(
+                "the lines that are unpaid under this name add up to {} than --expect-unpaid. \
+                 Declined lines are among them, and returned ones are not.\nCompare the file with \
+                 the statements, and take out any line that you have paid in another way.",
+                if unpaid > said { "more" } else { "less" },
             ),
             Self::Other(text) => text.clone(),
         }

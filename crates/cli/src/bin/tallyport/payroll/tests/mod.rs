@@ -157,7 +157,9 @@ impl<'a> Office<'a> {
                 assert!(self.begun.borrow().iter().any(is_draft), "the file has not changed");
                 Some(file.lines.iter().map(|it| it.2).sum())
             }
-            Err(Stop::Refusal(Refusal::OtherUnpaid(unpaid))) if self.takes_advice => Some(unpaid),
+            Err(Stop::Refusal(Refusal::OtherUnpaid { unpaid, .. })) if self.takes_advice => {
+                Some(unpaid)
+            }
             Err(_) => return false,
         };
         if let Some(Amount(unpaid)) = unpaid {
