@@ -1,6 +1,6 @@
 # W104. `lookup` denied a paid payroll whose key was old
 
-**Status.** Fixed by [payrolls on once-keys](../decisions/payrolls-on-once-keys.md). For a payroll that only 0.2.0 had run, `lookup` now exits 3 for any undecided key from before format 3. Gateways and the console [still deny that one key](#what-gateways-cannot-tell).
+**Status.** Open in one case. `lookup` exits 3 for any undecided key from before format 3. Gateways and the console [find a payroll that only 0.2.0 ran](../decisions/what-a-payroll-cannot-know.md) if it paid within 1,024 entries of its key's time, and otherwise still deny that key.
 
 **Found by** an independent test, by a language model, from what [W56's fix](w56-lookup-denies-a-payroll.md) had left. A payroll was first run when its cooperative had made 300,000 requests since its key's time. It paid.
 On another machine a `lookup` of the key exited 1, "never applied, and never will. Make a new one". See [the script](../scripts/leads/lookup-denies-a-payrolls-old-key.sh).

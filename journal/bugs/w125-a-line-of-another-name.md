@@ -1,6 +1,6 @@
 # W125: a correction pays again what another name has paid
 
-**Status.** Fixed by [payrolls on once-keys](../decisions/payrolls-on-once-keys.md). A correction needs `--expect-unpaid`, and the refusals say "unpaid under this name". Two names remain two debts.
+**Status.** Fixed by [payrolls on once-keys](../decisions/payrolls-on-once-keys.md). A correction needs `--expect-unpaid`, and the refusals say "unpaid under this name". The refusal no longer prints the sum that would pass. Two names [remain two debts](../decisions/what-a-payroll-cannot-know.md).
 
 **Found by** an independent [review of changed tests](../decisions/reviewing-eased-tests.md#a-fourth-review), by a language model. **It is open.**
 

@@ -1,6 +1,6 @@
 # W137. A payroll paid again if its old key was given as its name
 
-**Status.** Fixed.
+**Status.** Fixed. What remained has [since been narrowed](../decisions/what-a-payroll-cannot-know.md).
 
 **The fault.** Release 0.2.0 took `--key TIME/NAME` for a payroll, and put a hash of that key's id in each of its requests. `tallyport payroll` has no `--key`, so the obvious change to a script is `--name TIME/NAME`.
 The search for earlier payments turned only `--was` into an id. It hashed the name as text, found nothing, and paid every line again. A UUIDv7 was found, since its text is its id.

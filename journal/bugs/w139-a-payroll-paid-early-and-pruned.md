@@ -1,6 +1,6 @@
 # W139. A payroll that an earlier release had paid before its date was paid again after a prune
 
-**Status.** Fixed.
+**Status.** Fixed. What remains [cannot be known](../decisions/what-a-payroll-cannot-know.md).
 
 **The fault.** A payroll can be run from 7 days before its `--date`. The search for an earlier release's payments reads all statements that are kept, but after a prune it demanded only those from `--date` on.
 So with a retention of under 97 days, there was a week in which the payment was pruned and its date was not. The same payroll then paid again, and exited 0.

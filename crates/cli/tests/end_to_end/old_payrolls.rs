@@ -42,29 +42,31 @@ fn payroll(scratch: &Scratch, name: &str, from: &str, to: &str) -> String {
     scratch.payroll("pay.csv", from, name)
 }
 
-/// A network of format 2, and a key of cooperative 1 whose time `forget` makes home forget.
-fn forgetful(scratch: &Scratch) -> String {
+/// Creates a network of format 2 that remembers few ids.
+fn create_forgetful(scratch: &Scratch) {
     let folder = scratch.create_with_rules(|rules| {
         (rules.remembered_ids, rules.id_limit, rules.outage_grace_ms) = (4, 128, 0);
     });
     let earlier = Network::new(folder.network().manifest().clone().in_format(2)).unwrap();
     fs::write(scratch.path("tallyport-dev/network.toml"), earlier.to_toml()).unwrap();
-    uuid(-101)
 }
 
-fn forget(caller: &Caller) {
-    for key in [-3_600, -100].map(uuid) {
+/// Returns two unused keys whose time home has forgotten.
+fn forgotten_keys(caller: &Caller) -> [String; 2] {
+    let [before, first, second, after] = [-103, -102, -101, -100].map(uuid);
+    for key in [before, after] {
         caller.pay(&key, "1:1", "2:1", 100).is_problem(402, "expired");
     }
     (0..8).for_each(|number| drop(caller.pay(&number.to_string(), "1:2", "2:2", 1).is(200)));
+    [first, second]
 }
 
 #[test]
 fn a_switch_under_slow_clocks_hides_no_payment_no_decline_and_no_key() {
     let scratch = Scratch::new();
-    let key = forgetful(&scratch);
+    create_forgetful(&scratch);
     let dev = scratch.dev("--gateways 1");
-    forget(&Caller::spending(&scratch, 1));
+    let [key, _] = forgotten_keys(&Caller::spending(&scratch, 1));
     pay_as_a_payroll(&scratch, "paid", "1:7", "2:9");
     note_a_payroll(&folder(&scratch), "declined", 0);
     drop(dev);
@@ -106,10 +108,10 @@ fn a_payroll_is_found_by_its_lines_if_it_had_another_payer_or_a_key_that_nobody_
 /// Release 0.2.0 left nothing under the key itself. So many entries come between the key's time and the payroll.
 fn assert_a_gateway_denies_no_paid_key(between: usize) {
     let scratch = Scratch::new();
-    let (key, unused) = (forgetful(&scratch), uuid(-102));
+    create_forgetful(&scratch);
     let _dev = scratch.dev("--gateways 1");
     let caller = Caller::spending(&scratch, 1);
-    forget(&caller);
+    let [key, unused] = forgotten_keys(&caller);
     let legs = String::from_iter((0..16).map(|it| format!(" --from 1:{it}=0.01")));
     for _ in 0..between / 16 {
         scratch.json(&format!("transfer{legs} --to 2:2=0.16"), 0);
