@@ -68,7 +68,7 @@ pub struct Identity {
     /// How often a replica has hung up on this client's grants.
     pub refusals: AtomicU64,
     pub rebuffs: Rebuffs,
-    /// The exchanges of [news](super::news) that this end wants, and those that others want of it.
+    /// The exchanges of [news] that this end wants, and those that others want of it.
     errands: [mpsc::Sender<Errand>; 2],
     about_replicas: Complaints,
     /// Kept apart, so that strangers cannot drown out the complaints about replicas that we dial.
