@@ -18,4 +18,4 @@ A reason on the wire would have been plainer, but running replicas send none. So
 
 **What is left.** A request that such a gateway takes in its first 2 s still gets a 202, and is sent when a seat is free. A dated key from before `opened_ms` is still a 202 `unknown`, which promises nothing: the earlier network may have paid it.
 
-**Test.** `clients/python/tests/test_pending.py`. The two cases after a move have none: a script showed the passing abort, and the 503 was not run.
+**Test.** `clients/python/tests/test_pending.py`. All three failed before the fix.

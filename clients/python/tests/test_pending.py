@@ -1,6 +1,9 @@
 """A 202 comes only for a request that goes on. Any other gets a 503 that names its cause."""
 
+import json
+import os
 import shutil
+import signal
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
@@ -8,7 +11,7 @@ from subprocess import Popen
 
 import httpx
 import pytest
-from harness import OPENING, PATIENCE_S, Dev, eventually, start
+from harness import OPENING, PATIENCE_S, Dev, Gateway, eventually, free_ports, start
 from iso_calls import one_shard, preload_faketime
 from test_iso20022_successor import EXPORT, successor
 
@@ -85,3 +88,31 @@ def test_a_gateway_that_has_no_seat_says_so_until_it_has(tmp_path: Path) -> None
         eventually("it has a seat", lambda: call(last, "/readyz").is_success)
         eventually("it pays", lambda: call(last, "/v1/transfers", "CBS-1").status_code == 200)
         assert call(last, "/v1/accounts/1:7").json()["balance"] == OPENING - 5
+
+
+def test_a_repeat_pays_without_the_former_shard_or_says_that_it_needs_that(tmp_path: Path) -> None:
+    with Dev(tmp_path) as dev, ExitStack() as stack:
+        gateway = Gateway(dev, free_ports(1))
+        stack.callback(gateway.kill)
+        gateway.start()
+
+        def pay(key: str) -> httpx.Response:
+            return call(dev.dir, "/v1/transfers?wait=5", key)
+
+        eventually("one key has paid", lambda: pay("PAID").status_code == 200)
+        everything = "--from 1:7 --to 1:8 --amount 9999.95 --seconds 3600"
+        made = json.loads(dev.run(f"reservation make {everything} --json --timeout 100 --key R-1"))
+        eventually("another meets held money", lambda: "funds_held" in pay("HELD").text)
+        dev.run(f"reservation reject 1 1.{made['id']} --timeout 100")
+        dev.run("amend move 1 --to 0 --timeout 100")
+        gateway.kill()
+        gateway.start()
+        eventually("it is ready", lambda: call(dev.dir, "/readyz").is_success)
+        with ExitStack() as outage:
+            for file in dev.dir.glob("replicas/1-*/pid"):
+                os.kill(pid := int(file.read_text()), signal.SIGSTOP)
+                outage.callback(os.kill, pid, signal.SIGCONT)
+            eventually("the second pays", lambda: pay("HELD").status_code == 200)
+            eventually("the first names the cause", lambda: "former shard" in pay("PAID").text)
+        eventually("the first has its outcome", lambda: pay("PAID").status_code == 200)
+        assert call(dev.dir, "/v1/accounts/1:7").json()["balance"] == OPENING - 10
