@@ -13,7 +13,7 @@
 
 **Cost.** The run fetches the receipts of its paid lines once more.
 
-**Tests.** `random::a_run_reports_nothing_that_a_resume_has_undone` takes real ledgers back to a backup three times in each story, and holds each report against them. Without the fix 16 of 1,000 seeds failed. Its first version failed in none of 100, since its backups seldom fell inside a run.
+**Tests.** `random::a_run_reports_nothing_that_a_resume_has_undone` takes real ledgers back to a backup three times in each story, and holds each report against them. Without the fix 16 of 1,000 seeds failed. Its first version failed in none of 100, since its backups seldom fell inside a run. No test takes the other commands through a resume.
 
 **A wrong model.** That version also let requests from the lost blocks start after the resume. In seed 689 an undone opening came back with its lines, onto another history, and one of several equal lines was paid twice.
 The real ledger allows no such thing: a frame has 3 s to start, and `Timers::resume` lapses the older ones. The test now drops them too. Openings are safe across a resume only because of that rule.

@@ -20,4 +20,4 @@ A debit that was held at the switch is applied after it. The run waits until non
 
 **Cost.** After a move the check needs only the cooperative's first shard for its entries. If clocks were once far ahead in format 2, `lookup` exits 3 for an undecided key until that date has passed.
 
-**Test.** `old_payrolls::a_switch_under_slow_clocks_hides_no_payment_no_decline_and_no_key`.
+**Test.** `old_payrolls::a_switch_under_slow_clocks_hides_no_payment_no_decline_and_no_key`, which failed without the fix.

@@ -36,6 +36,8 @@ It now has equal lines with different payers and ids, runs that overlap, slow re
 | The first list calls lines unsent | 4 to 51 of 100, by the kind of file |
 | A figure is an upper bound whenever the name stands for the file | All |
 
+With none of them, seeds 310000 to 314999 all passed. On replicas of release 0.3.0, its command and the new one each reran the other's whole, declined and corrected payrolls, and paid nothing again.
+
 ## What is left
 
 Equal lines still stay or go together, since a key only counts them.

@@ -28,6 +28,7 @@ A key cannot be recovered from its hash, but the run reads the payers' statement
 ## By an earlier release, from other accounts
 
 Old ids have the name, but entries are indexed only by account. The run now also reads the cooperative's last 65,536 entries before the switch, and refuses if that name has paid nothing but this file's lines from any account. It does so only while the payroll's own days reach back to format 2.
+With 70,000 entries before the switch, a payroll of one line took 1.52 to 1.67 s, against 1.38 to 1.44 s without this. Those are three alternating runs of development builds, on four shared cores.
 
 | To find an older one | Why it lost |
 |---|---|
