@@ -17,4 +17,6 @@ The register of ISO 20022 is addressed by minute, so its reader must know which 
 
 A debit that was held at the switch has a later number than `earlier_entries`, and nothing in its entry says that it was held. Taking every later debit for a candidate would be safe, but each like debit costs up to a million hashes ([T43](../bugs/t43-like-debits-kept-a-payment-pending.md)). Format 2 admitted no id that was over a minute beyond its furthest date, so that bounds them.
 
+`Switch::date_ms` cannot be private, since the calendar is in another crate. A lint in `crates/clippy.toml` refuses it everywhere else.
+
 **A wrong guess.** The first draft asked the first shard for its jumps at every start, for ever. A departure's `last_ms` bounds all of that shard's dates, so five days after it no question is needed.

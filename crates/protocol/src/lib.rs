@@ -73,6 +73,7 @@ mod receipt;
 mod rekey;
 mod request;
 mod request_versions;
+#[expect(clippy::disallowed_fields, reason = "the derived code of `Switch` reads its date")]
 mod resident;
 mod resume;
 mod returns;

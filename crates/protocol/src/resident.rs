@@ -85,7 +85,7 @@ impl Departure {
 /// The end of a cooperative's time in the formats before 3.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
 pub struct Switch {
-    /// The date of its shard's last block of format 2.
+    /// The date of its shard's last block of format 2. It may have been wrong, so a lint keeps it to the client's calendar.
     pub date_ms: u64,
     /// The number of its last entry by then, or 0.
     pub earlier_entries: u64,

@@ -129,6 +129,7 @@ impl Client {
         count: &Statement,
         own_ms: u64,
     ) -> Result<Calendar, Error> {
+        #[expect(clippy::disallowed_fields, reason = "the switch freezes the calendar")]
         let read = |jumps: &[&Jump]| match count.switch {
             Some(switch) => Calendar::frozen(jumps, switch.date_ms),
             None => Calendar::new(jumps, count.time_ms, own_ms),

@@ -30,6 +30,7 @@ impl EarlierDates {
 impl<C: Copies> Statements<C> {
     /// They are final if the count is of format 3. After a move, this asks the cooperative's first shard.
     pub async fn earlier_dates(&self, count: &Statement) -> Result<EarlierDates, Error> {
+        #[expect(clippy::disallowed_fields, reason = "it is only one of the dates")]
         let (last_ms, entries) = match count.switch {
             Some(switch) => (switch.date_ms, switch.earlier_entries),
             None => (count.time_ms, count.latest),

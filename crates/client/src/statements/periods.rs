@@ -85,7 +85,7 @@ impl<C: Copies> Statements<C> {
         let own_ms = self.client.shared.clock.unix_ms();
         let needs_jumps = match count.switch {
             // The cooperative has had no period before format 3.
-            Some(switch) if switch.date_ms == 0 => false,
+            Some(switch) if switch == Default::default() => false,
             // Its first shard's jumps bear only on the dates which that shard had reached.
             Some(_) if let Some(first) = count.departures.first() => {
                 [dates_ms.start, dates_ms.end].iter().any(|it| (1..=first.last_ms).contains(it))
