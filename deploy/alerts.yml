@@ -49,6 +49,13 @@ groups:
         annotations:
           summary: Shard {{ $labels.shard }} dates its blocks {{ $value | humanizeDuration }} from the console's clock.
           runbook: docs/runbook.md#a-wrong-clock
+      - alert: ShardBookedDateWrong
+        expr: abs(tallyport_shard_booked_ahead_seconds) > 60
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: Shard {{ $labels.shard }} books payments {{ $value | humanizeDuration }} from when they are made.
+          runbook: docs/runbook.md#a-wrong-clock
       - alert: ReplicaClockWrong
         expr: abs(tallyport_seen_clock_ahead_seconds) >= 2
         for: 1m

@@ -29,3 +29,7 @@ The first cannot take it back either, since it cannot tell a shard that has stop
 | The payer's shard, but it calls the money held until the credit is acknowledged | The same as the row above, once the acknowledgement is what the outage stops | Not built |
 
 **Test.** `gateway::in_flight::no_payer_is_shown_debited_while_the_payees_shard_is_down` is marked. The first test in that file shows that such a transfer completes.
+
+**A further attempt, with format 4.** A new format would allow the second or third row, or a balance that counts unacknowledged debits as still there. Each was worked through, and each only moves the gap.
+Take the last message that either shard needs before it shows the transfer. Its sender cannot tell a run in which that message is lost from one in which it arrives, so it shows the same in both. The receiver shows different things in the two, so in one of them the shards disagree for as long as the cut lasts.
+If no shard needs any message, the payee is credited without a payment. So no rule was added.

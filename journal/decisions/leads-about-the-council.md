@@ -22,3 +22,7 @@ No rule at home can prevent that. It sees exactly what it would see if nobody ha
 The other shard cannot refuse afterwards, since the transfer would be half done. It could put the suspension off until its leases have ended. That changes what a block executes to, and stops no transfer: it only calls the same ones earlier.
 
 So a suspension holds from when every shard shows it, and `amend` exits 0 only then. Its exit code 3 names the shards that lag.
+
+Format 4 was a chance to change what a block executes to, and one more design was worked through: a suspension in two steps, which takes effect only once every shard has acknowledged it.
+One stalled shard would then keep a thief's cooperative paying on *all* shards, where today it can only be paid from, or pay at, the shard that lags. Commits between the two steps would be the same ones, under another name.
+Switching standing votes off does not help either, since a yes vote that was given just before the suspension still binds. So no rule was added.

@@ -18,9 +18,9 @@ pub fn explain(network: &Network, request: &Request, reason: Reason, leg: u16) -
         Reason::LimitReached if matches!(purpose, Purpose::Reserve { .. }) => {
             "the cooperative has as many reservations and returns as its limit allows.".to_owned()
         }
-        Reason::InsufficientFunds => format!("{it} does not have that much."),
+        Reason::InsufficientFunds => format!("{it} does not have that much. What is reserved does not count."),
         Reason::FundsHeld => format!(
-            "{it} has the money, but it is held for other transfers. A new transfer may work soon."
+            "{it} has the money, but it is held for other transfers, or they fill its cooperative's cap. A new transfer may work soon."
         ),
         Reason::UnknownAccount => format!("{it} does not exist."),
         Reason::AccountFrozen => format!("{it} is frozen until its cooperative unfreezes it."),

@@ -114,6 +114,10 @@ impl Gauges {
             Some((vec![("shard", shard.shard.to_string())], shard.clock?.ahead_ms / 1_000))
         });
         self.add("shard_clock_ahead_seconds", "A new block's date, less the console's", dates);
+        let booked = shards.iter().filter_map(|shard| {
+            Some((vec![("shard", shard.shard.to_string())], shard.booked_ahead_ms? / 1_000))
+        });
+        self.add("shard_booked_ahead_seconds", "A new block's booked date, less its own", booked);
         let replicas = shards.iter().flat_map(|shard| &shard.replicas);
         let clocks = replicas.filter_map(|it| Some((labels(it), it.clock?.ahead_ms / 1_000)));
         self.add(

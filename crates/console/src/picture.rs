@@ -44,6 +44,9 @@ pub struct Shard {
     pub block: Option<LatestBlock>,
     /// The date of a block that it has just made, against the console's clock.
     pub clock: Option<ClockError>,
+    /// A new block's booked date, less its own date.
+    #[serde(skip)]
+    pub booked_ahead_ms: Option<i64>,
     rates: Option<Figures>,
     pub replicas: Vec<Replica>,
     /// Not for strangers.
@@ -190,7 +193,17 @@ impl Shard {
             ..=QUORUM => Condition::Fragile,
             _ => Condition::Degraded,
         };
-        Self { shard, condition, block, clock, rates, replicas, held_back: HeldBack::find(health) }
+        let booked_ahead_ms = pulse.and_then(|pulse| pulse.booked_ahead_ms(network, shard));
+        Self {
+            shard,
+            condition,
+            block,
+            clock,
+            booked_ahead_ms,
+            rates,
+            replicas,
+            held_back: HeldBack::find(health),
+        }
     }
 }
 

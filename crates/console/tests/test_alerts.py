@@ -104,6 +104,10 @@ CASES: dict[str, tuple[list[Metrics], list[Metrics]]] = {
         [{"shard_clock_ahead_seconds": 11}, {"shard_clock_ahead_seconds": -11}],
         [{"shard_clock_ahead_seconds": -10}],
     ),
+    "ShardBookedDateWrong": (
+        [{"shard_booked_ahead_seconds": 61}, {"shard_booked_ahead_seconds": -61}],
+        [{"shard_booked_ahead_seconds": -60}],
+    ),
     "ReplicaClockWrong": (
         [{"seen_clock_ahead_seconds": 2}, {"seen_clock_ahead_seconds": -2}],
         [{"seen_clock_ahead_seconds": 1}],

@@ -245,6 +245,7 @@ impl<'a> Branch<'a> {
             requests: Vec::with_capacity(weight / 2),
             daybook: Daybook::new(network, parent.shard),
             closes: Closes::default(),
+            released: None,
             cosigned: &cosigned,
             shelf_life: ShelfLife { until_ms: u64::MAX, lease_view: u64::MAX },
         };
@@ -311,7 +312,7 @@ impl<'a> Branch<'a> {
             streams: heads.root(),
         };
         let booked_ms = match parent.height {
-            0 => network.planned_ms(parent.shard).unwrap_or(time_ms),
+            0 => network.first_booked_ms(parent.shard).unwrap_or(time_ms),
             _ => parent.booked_ms(),
         };
         let step_ms = SteadyClock::step_ms(time_ms.saturating_sub(parent.time_ms));

@@ -11,7 +11,7 @@ use tallyport_protocol::{
 
 use crate::{
     books::Books,
-    commit::{Room, Turns, Waiting, demands},
+    commit::{Room, demands},
     moving::Pauses,
     stream::{Stream, light_load},
     timers::Timers,
@@ -25,8 +25,7 @@ pub struct Forecast<'a> {
     time_ms: u64,
     timers: Timers,
     streams: Vec<Stream>,
-    waiting: &'a Waiting,
-    turns: &'a Turns,
+    books: &'a Books,
     pauses: Pauses,
     /// The shards whose streams are kept for a cooperative that is further up the line.
     kept: BTreeSet<ShardId>,
@@ -61,18 +60,7 @@ impl<'a> Forecast<'a> {
                 }
             }
         }
-        let Books { waiting, turns, .. } = books;
-        Self {
-            network,
-            shard,
-            time_ms,
-            timers,
-            streams,
-            waiting,
-            turns,
-            pauses,
-            kept: BTreeSet::new(),
-        }
+        Self { network, shard, time_ms, timers, streams, books, pauses, kept: BTreeSet::new() }
     }
 
     /// Whether the block may start a frame with this deadline.
@@ -96,7 +84,7 @@ impl<'a> Forecast<'a> {
 
     /// A cooperative's place in the line for [turns](Self::take_in_turn).
     pub fn place_in_line(&self, cooperative: CooperativeId) -> usize {
-        self.turns.place(cooperative)
+        self.books.turns.place(cooperative)
     }
 
     /// Gives a request its cooperative's turn, after the block's other requests. If one of its streams is still
@@ -119,7 +107,7 @@ impl<'a> Forecast<'a> {
         Room::find(
             self.network,
             self.shard,
-            (&self.streams, self.waiting, &self.pauses),
+            (&self.streams, self.books, &self.pauses),
             signed,
             self.time_ms,
         )

@@ -29,7 +29,7 @@ pub(crate) struct ShardAdditions {
     /// See [`Books::steady_clock`].
     pub steady_clock: SteadyClock,
     pub pauses: Pauses,
-    /// The latest booked date that a cooperative has brought along.
+    /// The latest booked date that a cooperative has brought along, or that a [beginning](crate::beginnings) has borne out.
     pub least_booked_ms: u64,
 }
 
@@ -67,10 +67,10 @@ impl CooperativeAdditions {
 /// All of it, as a snapshot has it.
 pub(crate) type Additions = (ShardAdditions, Vec<CooperativeAdditions>);
 
-/// A value that takes no bytes at all in format 2.
-pub(crate) struct InFormat3<T>(Option<T>);
+/// A value that takes no bytes at all before the format that has added it.
+pub(crate) struct InFormat<T>(pub Option<T>);
 
-impl<T: BorshSerialize> BorshSerialize for InFormat3<T> {
+impl<T: BorshSerialize> BorshSerialize for InFormat<T> {
     fn serialize<W: std::io::Write>(&self, writer: &mut W) -> std::io::Result<()> {
         self.0.iter().try_for_each(|value| value.serialize(writer))
     }
@@ -90,6 +90,9 @@ impl Books {
                 own.added.switched_ms = last.time_ms;
             }
         }
+        if to >= 4 {
+            self.format_4.get_or_insert_default();
+        }
     }
 
     /// The time by which reservations and return windows end, in any format.
@@ -103,13 +106,13 @@ impl Books {
         self.has_format_3 && id.era().is_some()
     }
 
-    pub fn additions(&self) -> InFormat3<Additions> {
+    pub fn additions(&self) -> InFormat<Additions> {
         let each = self.cooperatives.iter().map(|own| own.added.clone());
-        InFormat3(self.has_format_3.then(|| (self.added.clone(), each.collect())))
+        InFormat(self.has_format_3.then(|| (self.added.clone(), each.collect())))
     }
 
-    pub fn additions_digest(&self) -> InFormat3<Digest> {
+    pub fn additions_digest(&self) -> InFormat<Digest> {
         let each = self.cooperatives.iter().map(|own| own.added.summary());
-        InFormat3(self.has_format_3.then(|| ADDITIONS.hash(&(&self.added, Listed(each)))))
+        InFormat(self.has_format_3.then(|| ADDITIONS.hash(&(&self.added, Listed(each)))))
     }
 }

@@ -13,6 +13,7 @@ mod accounts;
 mod amending;
 pub mod audit;
 mod batch_queue;
+mod beginnings;
 mod books;
 mod branch;
 pub mod commit;
@@ -21,6 +22,7 @@ mod decisions;
 mod entries;
 mod forecast;
 mod format_3;
+mod format_4;
 mod ids;
 mod inheritance;
 mod moving;
@@ -242,6 +244,11 @@ impl Ledger {
     /// Whether any block so far is dated before its parent.
     pub fn has_stepped_back(&self) -> bool {
         self.books.furthest_ms > 0
+    }
+
+    /// The date in the id of the oldest reservation that has not ended. Outages can make that any age.
+    pub fn oldest_reservation_ms(&self) -> Option<u64> {
+        self.books.cooperatives.iter().filter_map(|own| own.reservations.oldest_ms()).min()
     }
 
     /// The network as of that block's epoch.

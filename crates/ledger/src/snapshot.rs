@@ -55,7 +55,7 @@ impl Frozen {
         let is_executed = |it: &&Network| it.amendment_digest() == self.books.amending.next;
         let executed = self.next_network.epochs().find(is_executed).expect("a resume continues it");
         let last = (&self.books, &self.ids, rekeys, executed.amendments_after(0));
-        let last = (last, self.books.additions());
+        let last = (last, self.books.additions(), self.books.additions_of_format_4());
         let lengths = self.registers.iter().map(FrozenRegister::most_bytes);
         let lengths = lengths.chain([borsh::object_length(&(first, &last))]);
         let mut bytes = Vec::with_capacity(lengths.sum::<io::Result<_>>()?);
@@ -158,16 +158,19 @@ impl Ledger {
         let registers = StoredRegister::read_all(&mut snapshot, header.has_format_3(), budget);
         let (registers, room_bytes) =
             (registers.map_err(DecodeError::from)?, budget.remaining_bytes());
-        let (state, additions) = match header.has_format_3() {
-            true => decode_within(snapshot, room_bytes).map(|(it, added)| (it, Some(added)))?,
-            false => (decode_within(snapshot, room_bytes)?, None),
+        let (state, additions, format_4) = match header.format() {
+            ..3 => (decode_within(snapshot, room_bytes)?, None, None),
+            3 => decode_within(snapshot, room_bytes).map(|(it, of_3)| (it, Some(of_3), None))?,
+            4.. => decode_within(snapshot, room_bytes)
+                .map(|(it, of_3, of_4)| (it, Some(of_3), Some(of_4)))?,
         };
         let (stored, ids, amendments): (Stored, Vec<Vec<RequestId>>, _) = state;
         let [network, next_network] =
             stored.books.amending.restore(&known, amendments).ok_or(SnapshotError::Mismatch)?;
         // Hashing takes memory too, so the lengths that the manifest fixes come first.
         let residents = network.slots(header.shard).len();
-        let books = stored.finish(residents, additions).ok_or(SnapshotError::Mismatch)?;
+        let mut books = stored.finish(residents, additions).ok_or(SnapshotError::Mismatch)?;
+        books.format_4 = format_4;
         if registers.len() != residents
             || [ids.len(), books.ids.len()] != [ids::slots(&network, header.shard); 2]
             || books.catalog.summaries().count() > catalog::MAX_SUMMARIES

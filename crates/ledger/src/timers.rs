@@ -10,6 +10,7 @@
 //!
 //! That sum leaps with a date that is ahead, and nothing in a shard tells such a date from an outage. So whatever cannot
 //! be undone goes by a second sum, the [`SteadyClock`], in which no step counts for more than 10 s.
+//! From format 4 on, a jump that is taken back [counts for nothing](Unevenness).
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{FAULTS, Frame, Header, REPLICAS, Rules};
@@ -68,9 +69,9 @@ impl SteadyClock {
         elapsed_ms >= OUTAGE_MS / 2
     }
 
-    /// Moves on by one block, which `timers` have counted as `elapsed_ms` and witnessed.
-    pub fn step(&mut self, elapsed_ms: u64, leader: u8, timers: &Timers) {
-        self.now_ms += Self::step_ms(elapsed_ms);
+    /// Moves on by one block, which `timers` have counted and witnessed.
+    pub fn step(&mut self, step_ms: u64, leader: u8, timers: &Timers) {
+        self.now_ms += step_ms;
         let ahead_ms = timers.elapsed_ms - timers.claimed_ms;
         self.claims.note(leader, self.now_ms.saturating_sub(ahead_ms));
     }
@@ -83,6 +84,36 @@ impl SteadyClock {
     /// A time that a correct leader has seen come. A deadline has passed once this has reached it.
     pub fn witnessed_ms(&self) -> u64 {
         self.claims.witnessed_ms()
+    }
+}
+
+/// What the steady clock remembers of the date's jumps, so that they add up to nothing.
+#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserializeBounded)]
+pub(crate) struct Unevenness {
+    /// Whether the last step was forward, by more than [`OUTAGE_MS`].
+    was_long: bool,
+    /// What the date has yet to make up of its short falls. The jumps that they took back were counted whole.
+    owed_ms: u64,
+}
+
+impl Unevenness {
+    /// What a block adds to the steady clock. A long step counts only after another, as when all of a shard's blocks are that far apart.
+    pub fn step_ms(&mut self, parent_ms: u64, date_ms: u64) -> u64 {
+        let distance_ms = date_ms.abs_diff(parent_ms);
+        let is_long = date_ms > parent_ms && distance_ms > OUTAGE_MS && parent_ms > 0;
+        match std::mem::replace(&mut self.was_long, is_long) {
+            true if is_long => OUTAGE_MS,
+            _ if distance_ms > OUTAGE_MS => 0,
+            _ if date_ms < parent_ms => {
+                self.owed_ms = self.owed_ms.saturating_add(distance_ms);
+                0
+            }
+            _ => {
+                let repaid_ms = self.owed_ms.min(distance_ms);
+                self.owed_ms -= repaid_ms;
+                distance_ms - repaid_ms
+            }
+        }
     }
 }
 

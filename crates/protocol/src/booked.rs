@@ -15,6 +15,9 @@ use crate::{Header, Jump};
 /// How many times faster than the steady clock the booked date follows a leap.
 pub const CATCH_UP: u64 = 60;
 
+/// How long after its plan a network's first payment can still bear a leap out.
+pub const LATEST_LAUNCH_MS: u64 = 366 * 86_400_000;
+
 impl Header {
     /// The date at which the block's entries count.
     pub fn booked_ms(&self) -> u64 {

@@ -18,9 +18,10 @@ const DECISION: Domain = Domain::new("tallyport decision");
 #[derive(BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Reason {
-    /// The balance is below the debit.
+    /// The balance is below the debit. From format 4 on, what reservations hold of it does not count.
     InsufficientFunds,
-    /// The balance would do, but for holds. A new try may work.
+    /// The balance would do, but for holds. From format 4 on those are of undecided transfers, and may be what
+    /// fills the net debit cap instead. A new try may work.
     FundsHeld,
     /// There is no such account.
     UnknownAccount,

@@ -60,6 +60,11 @@ impl Directory {
         self.format() >= 3
     }
 
+    /// Whether those of format 4 do.
+    pub fn has_format_4(&self) -> bool {
+        self.format() >= 4
+    }
+
     /// The manifest as it stands in this epoch.
     pub fn manifest(&self) -> &Manifest {
         &self.manifest

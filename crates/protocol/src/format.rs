@@ -13,8 +13,8 @@
 //! [amendment](crate::Change::Format) switches each later one on. So a block's format is that of
 //! [its epoch](crate::Directory::format), whatever else the program knows.
 //!
-//! Format 3 is a superset of format 2, in the same state machine. Each rule that differs asks
-//! [`Directory::has_format_3`](crate::Directory::has_format_3) or [`Header::has_format_3`](crate::Header::has_format_3).
+//! Formats 3 and 4 are each a superset of the one before, in the same state machine. Each rule that differs asks
+//! [`Directory::has_format_3`](crate::Directory::has_format_3) or [`Directory::has_format_4`](crate::Directory::has_format_4).
 
 use crate::Versions;
 
@@ -22,7 +22,7 @@ use crate::Versions;
 pub const FIRST: u32 = 2;
 
 /// The format in which a new network begins. A test holds each format to its bytes.
-pub const NEWEST: u32 = 3;
+pub const NEWEST: u32 = 4;
 
 /// The name of the empty file which says that a folder is of format [`FIRST`] or later.
 pub const MARK: &str = "format-2";

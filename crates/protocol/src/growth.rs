@@ -16,7 +16,7 @@ use crate::{Change, Network, PublicKey, REPLICAS, ShardId};
 #[derive(BorshSerialize, BorshDeserializeBounded, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
 pub struct NewShard {
-    /// When it was proposed. Its [booked date](crate::booked) starts from there, so that a wrong first date ends no period.
+    /// When it was proposed. In format 3 its [booked date](crate::booked) starts from there. Later formats ignore it.
     pub planned_ms: u64,
     /// By seat.
     pub replicas: [NewReplica; REPLICAS],
@@ -48,8 +48,16 @@ impl Network {
     }
 
     /// The date from which a shard's [booked date](crate::booked) starts, unless that is its first block's.
-    pub fn planned_ms(&self, shard: ShardId) -> Option<u64> {
-        let Some(then) = self.addition_of(shard) else { return self.manifest().planned_ms };
+    ///
+    /// From format 4 on that is never before the opening, and an added shard has no date until it is given a cooperative.
+    pub fn first_booked_ms(&self, shard: ShardId) -> Option<u64> {
+        let Some(then) = self.addition_of(shard) else {
+            let opened_ms = self.manifest().opened_ms.filter(|_| self.first().has_format_4());
+            return self.manifest().planned_ms.max(opened_ms);
+        };
+        if then.has_format_4() {
+            return Some(0);
+        }
         let mut added = then.amendment()?.motion.changes.iter().filter_map(Change::as_new_shard);
         Some(added.nth_back(then.shards().len() - 1 - shard.index())?.planned_ms)
     }

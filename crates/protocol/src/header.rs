@@ -107,6 +107,11 @@ impl Header {
         self.format() >= 3
     }
 
+    /// Whether it was executed by those of format 4.
+    pub fn has_format_4(&self) -> bool {
+        self.format() >= 4
+    }
+
     /// How many amendments earlier blocks have executed. That epoch's [`Directory`] lists the
     /// block's signers, and the cooperatives that it speaks of.
     pub fn epoch(&self) -> u32 {

@@ -102,6 +102,13 @@ pub enum Message {
     Part(Part),
     /// A step of the pause before a move.
     Pausing(Pausing),
+    /// A shard tells one that was empty, and has been given a cooperative, which periods may be final.
+    Booked {
+        /// The sender's epoch.
+        epoch: u32,
+        /// Its [booked date](crate::booked).
+        booked_ms: u64,
+    },
 }
 
 /// Some of a cooperative's state, in an encoding that only the ledger knows.
@@ -128,7 +135,7 @@ impl Message {
     pub fn weight(&self) -> u32 {
         match self {
             Self::Prepare { postings, memo, .. } => 1 + postings.len() as u32 + memo.weight(),
-            Self::Vote { .. } | Self::Commit(_) | Self::Abort(_) => 1,
+            Self::Vote { .. } | Self::Commit(_) | Self::Abort(_) | Self::Booked { .. } => 1,
             Self::Standing(vote) => 1 + vote.cover.weight(),
             Self::Credit(credit) => 1 + credit.postings.len() as u32 + credit.memo.weight(),
             Self::Part(part) => 1 + (part.bytes.len() / Part::BYTES_PER_WEIGHT) as u32,

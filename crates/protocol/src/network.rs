@@ -24,7 +24,7 @@ pub enum ManifestError {
     Syntax(#[from] crate::TomlError),
     /// It was written for another version of the formats.
     #[error(
-        "the manifest is of version {0}, and this program reads only versions 1 and {newest}",
+        "the manifest is of version {0}, and this program reads only versions 1 and 3 to {newest}",
         newest = Manifest::VERSION
     )]
     Version(u8),

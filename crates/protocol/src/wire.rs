@@ -134,7 +134,7 @@ pub enum ToReplica {
         /// The oldest block that the client will accept.
         min_height: u64,
     },
-    /// Asks for one account's entries, by their links. Only a network of format 3 is asked.
+    /// Asks for one account's entries, by their links. Only a network of format 4 is asked, since wire 9 lacks it.
     Trail(Serial, TrailRequest),
 }
 

@@ -3,6 +3,7 @@ A reservation, an acceptance and a rejection are each also judged as any transfe
 
 from collections import defaultdict
 from itertools import pairwise
+from typing import Any
 
 from .callers import owner
 from .names import name_in, name_of
@@ -11,7 +12,7 @@ from .recorder import cooperative_of
 
 ENDINGS = {"accept": "accepted", "reject": "rejected"}
 CLOCK_SLACK = 3  # seconds by which a shard's clock may differ from the callers'
-LONGEST_STEP = 10  # seconds that a gap between two blocks counts towards a deadline
+LONGEST_STEP = 10  # seconds between two blocks, beyond which a gap is an outage
 ROUNDS_OF_LEADERS = 14  # blocks in which three correct leaders have surely read their clocks
 
 
@@ -64,6 +65,34 @@ def check(judge):
         if not judge.clocks_were_wrong:
             check_deadline(judge, reservation)
     check_held(judge, ended)
+
+
+def has_format_4(judge: Any) -> bool:
+    """Whether the network had it by the end."""
+    manifest = judge.record.manifest
+    changes = (it for each in manifest.get("amendments", ()) for it in each["motion"]["changes"])
+    return max([manifest["version"], *(it.get("format", 0) for it in changes)]) >= 4
+
+
+def most_reserved(judge: Any, account: str, refused: Any) -> int:
+    """What reservations may have held of an account when a key was refused. From format 4 on that
+    does not count as its funds."""
+    if not has_format_4(judge):
+        return 0
+    ended = {
+        key.body["of"]
+        for key in judge.keys
+        if key.purpose in ENDINGS and key.committed and key.answers[0]["end"] < refused.first_call
+    }
+    return sum(
+        key.amount
+        for key in judge.keys
+        if key.purpose == "reserve"
+        and (key.committed or not key.outcome)
+        and key.body["debits"][0]["account"] == account
+        and not (key.committed and name_of(key) in ended)
+        and key.first_call <= refused.answers[0]["end"]
+    )
 
 
 def final_notices(judge):
@@ -214,7 +243,8 @@ def uncounted(judge, it, until):
     later = (e for e in judge.statements[it.key.cooperative] if e["height"] > made["height"])
     dates = [each["time_ms"] / 1000 - judge.plan["wall_clock"] for each in (made, *later)]
     gaps = (min(end, until) - start for start, end in pairwise([*dates, until]))
-    return sum(max(0, gap - LONGEST_STEP) for gap in gaps)
+    counted = 0 if has_format_4(judge) else LONGEST_STEP
+    return sum(gap - counted for gap in gaps if gap > LONGEST_STEP)
 
 
 def blocks_between(judge, cooperative, start, end):

@@ -229,8 +229,8 @@ class _Resume(Table):
 
 def _known_version(version: int) -> int:
     """Format 2 kept format 1's manifests. A later version is the format of its genesis."""
-    if version not in (1, 3):
-        raise ValueError("this package reads only versions 1 and 3")
+    if version not in (1, 3, 4):
+        raise ValueError("this package reads only versions 1, 3 and 4")
     return version
 
 

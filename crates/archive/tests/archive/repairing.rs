@@ -286,8 +286,8 @@ async fn a_peer_is_offered_the_first_blocks_that_it_wants_and_only_so_many_bytes
 
 #[tokio::test(start_paused = true)]
 async fn a_segment_of_a_later_format_is_left_alone_and_a_flipped_bit_does_not_pass_for_one() {
-    // A format's checksum covers its number. So format 7 has another, though its digit is only one bit away.
-    for (digit, checksum, is_later) in [(b'4', 0, true), (b'7', 1, true), (b'3' ^ 4, 0, false)] {
+    // A format's checksum covers its number. So format 5 has another, though its digit is only one bit away.
+    for (digit, checksum, is_later) in [(b'7', 0, true), (b'5', 1, true), (b'4' ^ 1, 0, false)] {
         let rig = Rig::new(20).run(0..REPLICAS).await;
         let mut bytes = rig.books.segment(0).bytes().to_vec();
         bytes["tallyport segment ".len()] = digit;

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use tallyport_client::unix_ms;
 use tallyport_protocol::{
     Amount, Charter, Council, Digest, Domain, Exponent, Limits, MAX_LIFETIME_MS, Manifest, Opening,
-    REPLICAS, Rules, ShardId,
+    REPLICAS, Rules, ShardId, booked::LATEST_LAUNCH_MS,
 };
 
 use super::{Machine, Seat, placement, read_toml, rules};
@@ -143,7 +143,7 @@ impl Plan {
         let version = self.version;
         ensure!(
             Manifest::is_known_version(version),
-            "it is of version {version}, and this program reads only versions 1 and {}",
+            "it is of version {version}, and this program reads only versions 1 and 3 to {}",
             Manifest::VERSION
         );
         let ids = (0..self.shards()).flat_map(|shard| ShardId(shard).replicas());
@@ -166,6 +166,15 @@ impl Plan {
         );
         rules::check(self)?;
         placement::check(&self.replicas)
+    }
+
+    /// Refuses a plan whose launch might come too late to [bear its date out](LATEST_LAUNCH_MS).
+    pub fn check_age(&self) -> Result<()> {
+        ensure!(
+            self.planned_ms.is_none_or(|it| unix_ms().saturating_sub(it) <= LATEST_LAUNCH_MS / 2),
+            "the plan is over half a year old, unless this machine's clock is wrong or the planner's was. Plan again"
+        );
+        Ok(())
     }
 
     /// All the money that it opens with, unless that is more than a network can hold.

@@ -31,7 +31,7 @@ fn a_payroll_of_format_1_is_found_by_its_files_name_and_only_the_rest_is_paid() 
     format_1::unpack(&scratch);
     scratch.run("upgrade").exits(0);
     let _dev = scratch.dev("--no-gateways");
-    scratch.json("amend format 3", 0);
+    scratch.json("amend format 3 --believe-leaps", 0);
     scratch.json("account unfreeze 2:5", 0);
     let (before, _) = scratch.balance("1:2");
 

@@ -177,7 +177,7 @@ fn its_backup_is_exported_and_seeds_a_replica_years_later() {
     scratch.shell("rm -r tallyport-dev/replicas/1-2/data").exits(0);
     scratch.run("archive seed 1-2").exits(0);
     let _dev = scratch.dev("--no-gateways");
-    scratch.run("amend format 3 --timeout 100").exits(0);
+    scratch.run("amend format 3 --believe-leaps --timeout 100").exits(0);
     eventually("what was in flight arrives", || scratch.balance("2:13") == (OPENING + 4_242, 0));
     scratch.json("transfer --from 0:1=1.00 --to 3:1=1.00", 0);
     scratch.json("audit", 0);
@@ -197,13 +197,13 @@ fn no_member_signs_what_an_earlier_release_has_proposed_for_format_3() {
         scratch.run("amend sign old.toml").exits(2).says("an earlier release has proposed it");
         scratch
             .shell(
-                "tallyport amend sign new.toml && tallyport amend submit new.toml && rm new.toml",
+                "tallyport amend sign new.toml && tallyport amend submit --believe-leaps new.toml && rm new.toml",
             )
             .exits(0);
     };
     scratch.run("amend --propose before.toml suspend 3").exits(0);
     assert!(!fs::read_to_string(scratch.path("before.toml")).unwrap().contains("format"));
-    as_of_old("format 3");
+    as_of_old("format 3 --believe-leaps");
     as_of_old("suspend 3");
 }
 

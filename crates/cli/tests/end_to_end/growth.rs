@@ -160,8 +160,11 @@ fn a_shard_that_could_not_work_is_refused() {
         scratch.run(&format!("amend add-shard {flags} --propose it.toml")).exits(2).says(why);
     }
     let proposal = format!("amend add-shard {six} {} --propose it.toml", named(7));
-    Ran::of(scratch.command_with_clock(&proposal, "+1d")).exits(0);
-    scratch.run("amend sign it.toml").exits(2).says("is still to come");
+    Ran::of(scratch.command_with_clock(&proposal, "+1d")).exits(2).says("would close every day");
+    scratch.run(&proposal).exits(0);
+    Ran::of(scratch.command_with_clock("amend sign it.toml", "-1d"))
+        .exits(2)
+        .says("is still to come");
 }
 
 #[test]

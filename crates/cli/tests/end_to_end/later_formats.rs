@@ -58,7 +58,7 @@ fn a_part_names_its_format_and_one_that_names_none_is_of_the_first() {
     let (path, assemble) =
         (scratch.path("a/part.toml"), "deploy assemble --round-trip-ms 1 a/part.toml");
     let part = fs::read_to_string(&path).unwrap();
-    let rest = part.strip_prefix("version = 3\n").unwrap();
+    let rest = part.strip_prefix("version = 4\n").unwrap();
     for (start, answer) in [("", "no part has a key"), ("version = 5\nnew = 1\n", "is of format 5")]
     {
         fs::write(&path, format!("{start}{rest}")).unwrap();

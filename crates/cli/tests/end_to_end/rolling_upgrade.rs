@@ -33,9 +33,9 @@ fn block(text: &str, words: &str) -> String {
 /// One of the runbook's blocks, for the upgrade that follows the one which it shows.
 fn one_format_later(words: &str) -> String {
     block(RUNBOOK, words)
-        .replace("format 3", "format 4")
-        .replace("Format 2", "Format 3")
-        .replace("2 to 3, wire 7 to 10", "2 to 4, wire 7 to 11")
+        .replace("format 4", "format 5")
+        .replace("Format 3", "Format 4")
+        .replace("2 to 4, wire 7 to 10", "2 to 5, wire 7 to 11")
 }
 
 impl Deployment {
@@ -67,9 +67,9 @@ impl Deployment {
         self.replicas(host).folder().held().iter().map(ToString::to_string).collect()
     }
 
-    /// The marks and segments of format 4 under a path.
-    fn of_format_4(&self, path: &str) -> String {
-        let find = format!("find {path} -name format-4; grep -rlx 'tallyport segment 4' {path}");
+    /// The marks and segments of format 5 under a path.
+    fn of_format_5(&self, path: &str) -> String {
+        let find = format!("find {path} -name format-5; grep -rlx 'tallyport segment 5' {path}");
         self.scratch.shell(&find).stdout
     }
 
@@ -122,21 +122,21 @@ fn machines_are_upgraded_in_turn_and_a_format_is_switched_on_with_no_failed_tran
     // One machine is upgraded, which is too few, and goes back.
     net.install(&hosts[0]);
     net.restart(&hosts[0]);
-    let upgraded = format!("(format 2 to 4, wire 7 to 11): {}", net.seats(&hosts[0]).join(" "));
-    net.scratch.run("status --dir auditor").says("Format 3 is in force").says(&upgraded);
+    let upgraded = format!("(format 2 to 5, wire 7 to 11): {}", net.seats(&hosts[0]).join(" "));
+    net.scratch.run("status --dir auditor").says("Format 4 is in force").says(&upgraded);
     let seat = net.replicas(&hosts[0]).folder().held()[0];
     let port = net.replicas(&hosts[0]).folder().network().replica(seat).unwrap().address.clone();
     let metrics =
         format!("curl -s --noproxy '*' 127.0.0.2:{}/metrics", port.split_once(':').unwrap().1);
-    net.scratch.shell(&format!("{metrics} | grep 'known_format.*newest.* 4$'")).exits(0);
+    net.scratch.shell(&format!("{metrics} | grep 'known_format.*newest.* 5$'")).exits(0);
     let propose = |rest| net.scratch.run(&format!("amend --dir auditor --propose p format {rest}"));
-    let refusal = propose("4").exits(2).says("not ready for format 4").stderr;
+    let refusal = propose("5").exits(2).says("not ready for format 5").stderr;
     for host in &hosts {
         assert!(net.seats(host).iter().all(|it| refusal.contains(it) == (*host != hosts[0])));
     }
-    propose("5").exits(2).says("format 5 cannot follow format 3");
-    propose("4 --leave-behind 1-0,1-1,1-2").exits(2).says("shard 1 would stop");
-    propose("4 --leave-behind 2-0").exits(2).says("there is no replica 2-0");
+    propose("6").exits(2).says("format 6 cannot follow format 4");
+    propose("5 --leave-behind 1-0,1-1,1-2").exits(2).says("shard 1 would stop");
+    propose("5 --leave-behind 2-0").exits(2).says("there is no replica 2-0");
     assert!(!net.scratch.path("p").exists());
     net.uninstall(&hosts[0]);
     net.restart(&hosts[0]);
@@ -148,20 +148,20 @@ fn machines_are_upgraded_in_turn_and_a_format_is_switched_on_with_no_failed_tran
     net.install("gateway");
     gateway.restart();
     net.follow(&one_format_later("--propose format.toml"));
-    assert_eq!(net.pay("before.receipt"), [3, 3]);
+    assert_eq!(net.pay("before.receipt"), [4, 4]);
 
     // The last goes back even now, and the council leaves it behind.
     let (last, seats) = (&hosts[7], net.seats(&hosts[7]));
     net.uninstall(last);
     net.restart(last);
     net.scratch.run("amend --dir auditor submit format.toml").exits(2).says(&seats.join(" "));
-    assert_eq!(net.of_format_4("."), "");
+    assert_eq!(net.of_format_5("."), "");
     let leaving = format!("format.toml --leave-behind {}", seats.join(","));
     net.follow(&block(RUNBOOK, "submit format.toml").replace("format.toml", &leaving));
-    eventually("it stops", || net.said(last).contains("the network has switched to format 4"));
+    eventually("it stops", || net.said(last).contains("the network has switched to format 5"));
     load.commit(300);
-    assert_eq!(net.pay("after.receipt"), [4, 4]);
-    assert_eq!(net.of_format_4(last), "");
+    assert_eq!(net.pay("after.receipt"), [5, 5]);
+    assert_eq!(net.of_format_5(last), "");
     net.install(last);
     net.wait_until_all_vote();
 
@@ -171,7 +171,7 @@ fn machines_are_upgraded_in_turn_and_a_format_is_switched_on_with_no_failed_tran
     // Nobody can go back now.
     net.stop(&hosts[1]);
     net.uninstall(&hosts[1]);
-    net.on(&hosts[1], "tallyport supervise --dir $HOST").exits(2).says("it is of format 4");
+    net.on(&hosts[1], "tallyport supervise --dir $HOST").exits(2).says("it is of format 5");
     net.install(&hosts[1]);
     net.start(&hosts[1]);
     net.wait_until_all_vote();
@@ -179,8 +179,8 @@ fn machines_are_upgraded_in_turn_and_a_format_is_switched_on_with_no_failed_tran
     // One machine comes back with empty disks, and one from its archive's backup.
     for (host, is_seeded) in [(&hosts[2], false), (&hosts[3], true)] {
         let seats = net.seats(host);
-        eventually("its backups are of format 4", || {
-            net.of_format_4(host).matches("backup/format-4").count() == seats.len()
+        eventually("its backups are of format 5", || {
+            net.of_format_5(host).matches("backup/format-5").count() == seats.len()
         });
         net.stop(host);
         net.on(host, "rm -r $HOST/replicas/*/data").exits(0);
@@ -203,9 +203,9 @@ fn machines_are_upgraded_in_turn_and_a_format_is_switched_on_with_no_failed_tran
     load.assert_nothing_is_lost_beside(2 * (paid_0 + paid_1 + 3) as usize);
     assert_eq!(callers[0].balance("0:99"), OPENING + paid_1 - paid_0);
     assert_eq!(callers[1].balance("1:99"), OPENING + paid_0 - paid_1);
-    assert_eq!(net.of_format_4(".").matches("data/format-4").count(), 14);
+    assert_eq!(net.of_format_5(".").matches("data/format-5").count(), 14);
     // A segment ends up to 10 s after its first block, and is stored in the background.
-    eventually("a segment is of format 4", || net.of_format_4(&hosts[0]).contains("segments/"));
+    eventually("a segment is of format 5", || net.of_format_5(&hosts[0]).contains("segments/"));
     net.on(&hosts[0], "tallyport audit --dir auditor").exits(0).says("Balanced");
     net.on(&hosts[0], "tallyport archive verify --dir $HOST").exits(0);
 
@@ -213,5 +213,5 @@ fn machines_are_upgraded_in_turn_and_a_format_is_switched_on_with_no_failed_tran
     for receipt in ["before.receipt", "after.receipt"] {
         net.scratch.run(&format!("verify {receipt} --network auditor/network.toml")).exits(0);
     }
-    net.scratch.run("audit --dir auditor").exits(2).says("is of format 4");
+    net.scratch.run("audit --dir auditor").exits(2).says("is of format 5");
 }

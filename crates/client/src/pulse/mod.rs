@@ -12,7 +12,7 @@ mod watch;
 use std::time::Duration;
 
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
-use tallyport_protocol::{CooperativeId, FAULTS, Header, ReplicaId, ShardId};
+use tallyport_protocol::{CooperativeId, FAULTS, Header, Network, ReplicaId, ShardId};
 
 pub(crate) use self::sharing::Takings;
 pub use self::watch::PulseWatch;
@@ -32,6 +32,16 @@ pub struct Pulse {
     pub time_ms: u64,
     /// By how much, at least, that date is ahead of this machine's clock. Negative if it is behind.
     pub ahead_ms: i64,
+    /// Its [booked date](tallyport_protocol::booked).
+    pub booked_ms: u64,
+}
+
+impl Pulse {
+    /// By how much the block is booked after its own date, or before it if negative. That means nothing on an empty shard.
+    pub fn booked_ahead_ms(&self, network: &Network, shard: ShardId) -> Option<i64> {
+        let ahead_ms = self.booked_ms.checked_signed_diff(self.time_ms).unwrap_or(i64::MIN);
+        (!network.residents(shard).is_empty()).then_some(ahead_ms)
+    }
 }
 
 impl Client {
@@ -76,8 +86,9 @@ impl Client {
         let led = FuturesUnordered::from_iter(asked).filter_map(|answer| ready(answer.ok()));
         let led: Vec<_> = led.take(FAULTS + 1).collect().await;
         let highest = led.iter().max_by_key(|header| header.height).filter(|_| led.len() > FAULTS);
-        let &Header { height, time_ms, .. } = highest?;
-        Some(Pulse { height, time_ms, ahead_ms: self.ahead_ms(time_ms, asked_ms) })
+        let header @ &Header { height, time_ms, .. } = highest?;
+        let (ahead_ms, booked_ms) = (self.ahead_ms(time_ms, asked_ms), header.booked_ms());
+        Some(Pulse { height, time_ms, ahead_ms, booked_ms })
     }
 
     /// Waits for a final block that this replica has led, higher than any that this client had seen

@@ -18,7 +18,7 @@ use tallyport_protocol::{
     CooperativeId, Departure, Entry, Era, Header, Jump, QUORUM, ReplicaId, STAY_HEIGHTS, ShardId,
 };
 
-use crate::{Client, Error, Statement};
+use crate::{Client, Error, Pulse, Statement};
 
 /// How far a leap may land beyond a reader's clock. One that is taken back has landed twice as far beyond the truth.
 const CREDIBLE_MS: u64 = Jump::LEAP_MS / 2;
@@ -122,6 +122,12 @@ pub(super) fn is_credible(date_ms: u64, own_ms: u64) -> bool {
 }
 
 impl Client {
+    /// The dates that a shard had leapt over by its pulse, and not returned to.
+    pub async fn leaps(&self, shard: ShardId, pulse: &Pulse) -> Result<Vec<Range<u64>>, Error> {
+        let read = |jumps: &[&Jump]| Calendar::new(jumps, pulse.time_ms, pulse.time_ms).leaps;
+        self.with_jumps(shard, pulse.height, read).await
+    }
+
     /// A cooperative's calendar as of a statement's block.
     pub(super) async fn calendar(
         &self,
@@ -183,7 +189,8 @@ impl Client {
             to if to.time_ms < date_ms => calendar.floor_ms(to.height).max(to.booked_ms()),
             _ => 0,
         };
-        let planned_ms = self.network().planned_ms(self.home_at(cooperative, count)).unwrap_or(0);
+        let planned_ms =
+            self.network().first_booked_ms(self.home_at(cooperative, count)).unwrap_or(0);
         let fallen_ms = self.most_of_falls(cooperative, count, stood_ms).await?;
         let departed_ms = count.departures.iter().map(|it| it.last_ms);
         let stood_ms = departed_ms.fold(planned_ms.max(fallen_ms), u64::max);

@@ -53,7 +53,7 @@ impl Trails {
     /// The first entries of a trail, newest first. There may be none.
     pub async fn follow(&self, request: TrailRequest) -> Vec<Entry> {
         let network = self.client.network();
-        match network.shard_of(request.cooperative).filter(|_| network.has_format_3()) {
+        match network.shard_of(request.cooperative).filter(|_| network.has_format_4()) {
             Some(home) => {
                 let clock = &*self.client.shared.clock;
                 self.asking.take().await.spend(clock, self.ask_in_turn(home, request)).await

@@ -139,6 +139,7 @@ fn reverse(message: &mut Message) {
             }
         }
         Message::Part(part) => part.slot ^= 1,
+        Message::Booked { booked_ms, .. } => *booked_ms = 0,
         Message::Heartbeat => *message = Message::Heeded(1),
     }
 }

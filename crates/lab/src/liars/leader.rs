@@ -318,6 +318,10 @@ impl Liar {
             7 if header.has_format_3() && digest.0[0].is_multiple_of(2) => {
                 *header = header.clone().booked_after(header.time_ms.saturating_add(86_400_000), 0);
             }
+            // That would believe a leap which no payment has borne out.
+            7 if header.booked_ms() < header.time_ms => {
+                *header = header.clone().booked_after(header.time_ms, 0);
+            }
             7 => header.stamp = tallyport_protocol::Stamp::new(header.epoch() + 1),
             _ => header.absent = !header.absent,
         }

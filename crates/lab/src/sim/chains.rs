@@ -23,6 +23,7 @@ use tallyport_protocol::{
 };
 
 use super::{
+    bookings::Bookings,
     epochs::Epochs,
     findings::{Findings, RarePath},
     hosts::Host,
@@ -38,6 +39,7 @@ pub struct Chains {
     network: Arc<Network>,
     pub epochs: Epochs,
     pub moves: Moves,
+    bookings: Bookings,
     /// When a move last reached another stage.
     last_move_step: Duration,
     /// When a copy last got further than it had ever been.
@@ -88,6 +90,7 @@ impl Chains {
                 .collect(),
             epochs: Epochs::new(network.clone()),
             moves: Moves::default(),
+            bookings: Bookings::default(),
             last_move_step: Duration::ZERO,
             last_copy_step: Duration::ZERO,
             network,
@@ -240,7 +243,8 @@ impl Chains {
         if self.moves.advance_copies(ledger) {
             self.last_copy_step = self.time.now();
         }
-        super::bookings::check(&parent, header, brought_ms)?;
+        let has_commit = decisions.iter().any(|it| it.outcome == Outcome::Committed);
+        self.bookings.follow([&parent, header], &network, brought_ms, has_commit)?;
         if ledger.settled().fence().is_some_and(|it| Some(it) != fence.as_ref()) {
             stage.iter().for_each(|it| self.findings.reached(it.fence()));
         }
@@ -297,6 +301,7 @@ impl Chains {
         let unsound = |error| format!("the audit fails after shard {shard}'s {height}: {error}");
         self.positions[shard.index()] = ledger.position().map_err(unsound)?;
         self.begin_new_shards();
+        self.bookings.close(&self.epochs.latest);
         audit::reconcile(&self.epochs.latest, &self.positions).map_err(unsound)?;
         decisions
             .into_iter()

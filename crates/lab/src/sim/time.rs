@@ -18,7 +18,9 @@ use tracing_subscriber::fmt::{format::Writer, time::FormatTime};
 use super::hosts::{Host, Hosts};
 
 /// The date on which every run starts: the first instant of 2030.
-const START_MS: u64 = 1_893_456_000_000;
+pub const START_MS: u64 = 1_893_456_000_000;
+
+pub const DAY_MS: u64 = 86_400_000;
 
 /// How far off a date is when nothing is wrong with it.
 pub const SKEW_MS: i64 = 300;

@@ -21,6 +21,7 @@ use crate::{
     commit::{Closing, KeyTable, Promise, ReturnWindow, Standing, Turns, Undecided, Waiting},
     cooperative::{CooperativeState, Numbering},
     format_3::ShardAdditions,
+    format_4::Format4,
     ids::{self, Tally},
     moving::Role,
     roster::Roster,
@@ -76,6 +77,8 @@ pub(crate) struct Books {
     /// Whether they are in format 3. They are converted a block later than the network's next epoch is known.
     pub has_format_3: bool,
     pub added: ShardAdditions,
+    /// It is there once they are in format 4.
+    pub format_4: Option<Format4>,
 }
 
 impl Books {
@@ -105,6 +108,7 @@ impl Books {
             salt: Salt::default(),
             has_format_3: network.has_format_3(),
             added: ShardAdditions::default(),
+            format_4: network.has_format_4().then(Format4::default),
         }
     }
 
@@ -239,6 +243,7 @@ impl Books {
                 &self.frames,
                 self.salt,
                 self.additions_digest(),
+                self.additions_of_format_4(),
             )),
         };
         BookRoots { entries: self.extracts, rest }
@@ -306,6 +311,7 @@ impl Books {
             salt: old.salt,
             has_format_3: false,
             added: ShardAdditions::default(),
+            format_4: None,
         };
         for (slot, own) in books.cooperatives.iter_mut().enumerate() {
             own.entries = Numbering { count: old.entry_counts[slot], era: old.eras[slot] };

@@ -98,6 +98,7 @@ impl BorshDeserializeBounded for Stored {
             salt,
             has_format_3: false,
             added: ShardAdditions::default(),
+            format_4: None,
         };
         Ok(Self { books, default_limits, issued, reservations, returns, numbers, holds, backdated })
     }

@@ -17,11 +17,11 @@ use tallyport_protocol::{
     ShardId, Side, Transfer,
 };
 
-use super::Execution;
+use super::{Execution, declines::Released};
 use crate::{Branch, books::Books};
 
 /// The first debit of each cooperative that these legs debit.
-fn payers(postings: &[Posting]) -> impl Iterator<Item = &Posting> {
+pub(super) fn payers(postings: &[Posting]) -> impl Iterator<Item = &Posting> {
     let debits = postings.iter().enumerate().take_while(|(_, it)| it.side == Side::Debit);
     let is_first = |&(place, debit): &(usize, &Posting)| {
         postings[..place].iter().all(|it| it.account.cooperative != debit.account.cooperative)
@@ -30,7 +30,7 @@ fn payers(postings: &[Posting]) -> impl Iterator<Item = &Posting> {
 }
 
 /// What these legs take from a cooperative, less what they give it. Its shard has all of its legs.
-fn outflow(postings: &[Posting], payer: CooperativeId) -> Amount {
+pub(super) fn outflow(postings: &[Posting], payer: CooperativeId) -> Amount {
     let own = postings.iter().filter(|it| it.account.cooperative == payer);
     Amount(own.map(debited).fold(0, i64::saturating_add).max(0).cast_unsigned())
 }
@@ -118,11 +118,16 @@ impl Execution<'_> {
         {
             return Ok(());
         }
-        self.check_each_payer(transfer, postings)
+        self.check_each_payer(transfer, postings, &Released::default())
     }
 
     /// The maximum is for each payee, so that a payroll is judged line by line. That refusal names the credit.
-    fn check_each_payer(&self, transfer: &Transfer, postings: &[Posting]) -> Result<(), Refusal> {
+    pub(super) fn check_each_payer(
+        &self,
+        transfer: &Transfer,
+        postings: &[Posting],
+        released: &Released,
+    ) -> Result<(), Refusal> {
         if !matches!(transfer.purpose, Purpose::Payment | Purpose::Reserve { .. }) {
             return Ok(());
         }
@@ -140,7 +145,9 @@ impl Execution<'_> {
             {
                 return Err(Refusal { reason: Reason::OverMaxPayment, leg });
             }
-            if position.headroom().is_some_and(|room| amount.0.cast_signed() > room) {
+            let room = position.headroom();
+            let room = room.map(|it| it.saturating_add_unsigned(released.outflow(payer).0));
+            if room.is_some_and(|room| amount.0.cast_signed() > room) {
                 return Err(Refusal { reason: Reason::OverNetDebitCap, leg: debit.leg });
             }
         }
@@ -159,6 +166,7 @@ impl Execution<'_> {
 
     fn change_holds(&mut self, postings: &[Posting], purpose: Purpose, sign: i64) {
         if purpose.answered_reservation().is_none() {
+            self.released.iter_mut().for_each(|it| it.change(postings, sign));
             for payer in payers(postings).map(|it| it.account.cooperative) {
                 self.change_held(payer, sign * outflow(postings, payer).0.cast_signed());
             }

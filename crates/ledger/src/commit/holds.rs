@@ -4,25 +4,29 @@
 //! Credits commute, so they need no hold, and a hot payee is never contended.
 
 use tallyport_protocol::{
-    Account, AccountId, AccountStatus, Posting, Purpose, Reason, Refusal, Side,
+    Account, AccountId, AccountStatus, Amount, Posting, Purpose, Reason, Refusal, Side,
 };
 
-use super::{Claim, Execution};
+use super::{Claim, Execution, declines::Released};
 use crate::accounts::Workspace;
 
 impl Execution<'_> {
     /// This shard's vote on its own legs.
     pub(super) fn check(&self, postings: &[Posting]) -> Result<(), Refusal> {
+        self.check_members(postings)?;
+        self.accounts.check_legs(postings, false)
+    }
+
+    fn check_members(&self, postings: &[Posting]) -> Result<(), Refusal> {
         postings.iter().try_for_each(|it| self.check_membership(it.account, it.leg))?;
-        self.check_arrived(postings)?;
-        self.accounts.check(postings)
+        self.check_arrived(postings)
     }
 
     /// The same for the legs of a payment that debits this shard from another home.
-    pub(super) fn check_claim(&self, claim: &Claim<'_>) -> Result<(), Refusal> {
+    pub(super) fn check_claim(&mut self, claim: &Claim<'_>) -> Result<(), Refusal> {
         let transfer = claim.signed.request.transfer().expect("only a transfer claims anything");
-        self.check(&claim.promise.postings)?;
-        self.check_caps(transfer, &claim.promise.postings)
+        self.check_members(&claim.promise.postings)?;
+        self.check_fit(transfer, &claim.promise.postings)
     }
 
     /// Refuses a leg of a cooperative that is still on its way here. Only a shard that was added after the move asks about one.
@@ -62,24 +66,39 @@ impl Execution<'_> {
 
 impl Workspace<'_> {
     /// What the accounts allow. A transfer names each account once, so each posting stands alone.
-    pub(super) fn check(&self, postings: &[Posting]) -> Result<(), Refusal> {
-        postings.iter().try_for_each(|it| allows(self.get(it.account), it))
+    pub(super) fn check_legs(&self, postings: &[Posting], is_return: bool) -> Result<(), Refusal> {
+        postings.iter().try_for_each(|it| allows(self.seen_by(it, is_return), it))
     }
 
-    /// The same for a return. It can only undo a credit, so no freeze or block stops its debit.
-    pub(super) fn check_return(&self, postings: &[Posting]) -> Result<(), Refusal> {
+    /// What they would allow if only reservations held anything. Each refusal is final.
+    pub(super) fn check_released(
+        &self,
+        postings: &[Posting],
+        is_return: bool,
+        released: &Released,
+    ) -> Result<(), Refusal> {
         postings.iter().try_for_each(|it| {
-            let mut account = self.get(it.account);
-            let is_stopped =
-                matches!(account.status, AccountStatus::Frozen | AccountStatus::Blocked);
-            if is_stopped && it.side == Side::Debit {
-                account.status = AccountStatus::Open;
-            }
-            allows(account, it)
+            let account = self.seen_by(it, is_return);
+            let reserved = account.held - released.of_account(it.account);
+            allows(
+                Account { balance: account.balance - reserved, held: Amount::ZERO, ..account },
+                it,
+            )
         })
     }
 
-    /// Holds the debits of postings that have passed [`Self::check`].
+    /// A leg's account. A return can only undo a credit, so no freeze or block stops its debit.
+    #[inline]
+    fn seen_by(&self, posting: &Posting, is_return: bool) -> Account {
+        let mut account = self.get(posting.account);
+        let is_stopped = matches!(account.status, AccountStatus::Frozen | AccountStatus::Blocked);
+        if is_return && is_stopped && posting.side == Side::Debit {
+            account.status = AccountStatus::Open;
+        }
+        account
+    }
+
+    /// Holds the debits of postings that have passed [`Self::check_legs`].
     pub(super) fn hold(&mut self, postings: &[Posting]) {
         for debit in debits(postings) {
             self.edit(debit.account).held += debit.amount;

@@ -90,12 +90,8 @@ impl Execution<'_> {
             Some(of) => {
                 self.check_answer(&postings, of, Parties::of(transfer).payee, &Memo::of(transfer))?
             }
-            None if transfer.purpose.as_return().is_some() && self.books.has_format_3 => {
-                self.accounts.check_return(&postings)?
-            }
-            None => self.accounts.check(&postings)?,
+            None => self.check_fit(transfer, &postings)?,
         }
-        self.check_caps(transfer, &postings)?;
         self.check_room_to_reserve(key, transfer.purpose)?;
         if transfer.purpose.changes_supply() {
             // Its one leg is here, so nothing below can refuse it.

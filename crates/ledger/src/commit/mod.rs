@@ -33,6 +33,7 @@
 //! | `returns.rs` | Counting what has been paid back of a credit |
 //! | `once.rs` | Keys that let one payment be sent under many ids |
 //! | `caps.rs` | Bounding what a cooperative pays to the others |
+//! | `declines.rs` | Which refusals of a debit are final |
 //! | `supply.rs` | Issuing and redeeming, which alone change how much money there is |
 //!
 //! `room.rs` is back-pressure, and `prefetch.rs` and `cosigning.rs` are speed. None bears on the invariants. A transfer runs wholly before a
@@ -60,6 +61,7 @@ mod account_changes;
 mod caps;
 mod consent;
 pub(crate) mod cosigning;
+mod declines;
 mod holds;
 mod home;
 mod once;
@@ -91,7 +93,7 @@ pub(crate) use self::{
     room::{Room, Turns, Waiting, Window, demands},
     standing::Standing,
 };
-use self::{home::Started, pledge::Uncounted};
+use self::{declines::Released, home::Started, pledge::Uncounted};
 use crate::{
     Admission, ShelfLife,
     accounts::Workspace,
@@ -100,6 +102,7 @@ use crate::{
     entries::Daybook,
     ids,
     stream::{Stream, light_load},
+    timers::SteadyClock,
 };
 
 /// The most returns and reservations of a cooperative whose limits no council has stated.
@@ -129,6 +132,8 @@ pub(crate) struct Execution<'a> {
     pub daybook: Daybook<'a>,
     /// What its closes would otherwise each search the books for.
     pub closes: Closes,
+    /// What the undecided transfers hold, once a refusal has needed that.
+    pub released: Option<Released>,
     /// The signatures that a worker checks ahead, once it has listed them.
     pub cosigned: &'a OnceLock<cosigning::Cosigned<'a>>,
     /// How soon voters must have it.
@@ -140,6 +145,7 @@ impl<'a> Execution<'a> {
     pub fn run(&mut self, parent: &Header, leader: u8, inputs: &'a Inputs, mut digests: &[Digest]) {
         let (rules, parent_ms) = (self.network.rules(), parent.time_ms);
         self.follow_moves(parent);
+        self.follow_beginnings(parent);
         let is_switch = self.books.has_format_3 && !parent.has_format_3();
         if is_switch {
             self.begin_positions();
@@ -154,8 +160,13 @@ impl<'a> Execution<'a> {
         }
         self.books.timers.witness(leader, inputs.ahead_ms, self.now_ms != parent_ms);
         if self.network.has_format_3() {
-            self.books.added.steady_clock.step(step_ms, leader, &self.books.timers);
+            let steady_ms = match &mut self.books.format_4 {
+                Some(added) => added.unevenness.step_ms(parent_ms, self.now_ms),
+                None => SteadyClock::step_ms(step_ms),
+            };
+            self.books.added.steady_clock.step(steady_ms, leader, &self.books.timers);
         }
+        self.rest_after_moves();
         self.books.streams.iter_mut().for_each(|it| it.wait(step_ms));
         self.books.age_returns(self.books.steady_clock().now_ms());
         if parent.height == 0 {
@@ -188,6 +199,7 @@ impl<'a> Execution<'a> {
         inputs.previews.iter().for_each(|signed| self.pledge(signed));
         self.expire_reservations();
         self.sweep_keys(parent.height);
+        self.finish_launch();
 
         if rules.standing_vote_ms > 0 {
             self.books.give_standing_votes();
@@ -246,6 +258,7 @@ impl<'a> Execution<'a> {
                     self.books.added.pauses.take(self.network, source, step)
                 }
                 Message::Part(ref part) => self.take_part(source, part),
+                Message::Booked { epoch, booked_ms } => self.take_booked_date(epoch, booked_ms),
                 Message::Heartbeat => {}
             }
         }
@@ -273,7 +286,7 @@ impl<'a> Execution<'a> {
     /// and gets no decision: it may have committed long ago, and only history can say. Returns whether it started.
     fn admit(&mut self, signed: &'a SignedRequest, digest: Digest, start_by_ms: u64) -> bool {
         let Request { key, action, .. } = &signed.request;
-        let taken = (&self.books.streams[..], &self.books.waiting, &self.books.added.pauses);
+        let taken = (&self.books.streams[..], &self.books, &self.books.added.pauses);
         if Room::find(self.network, self.shard, taken, signed, self.now_ms) > Room::InTurn {
             return false;
         }

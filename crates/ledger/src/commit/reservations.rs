@@ -102,6 +102,11 @@ impl Reservations {
         self.by_deadline.first().map(|(deadline_ms, _)| deadline_ms)
     }
 
+    /// The date in the oldest one's id.
+    pub fn oldest_ms(&self) -> Option<u64> {
+        self.by_id.iter().map(|(id, _)| id.time_ms()).min()
+    }
+
     pub fn records(&self) -> &Records<RequestId, Reservation> {
         &self.by_id
     }

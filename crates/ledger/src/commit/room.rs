@@ -50,20 +50,21 @@ pub(crate) enum Room {
     InTurn,
     /// It must wait for another cooperative's turn to end.
     Taken,
-    /// It must wait for acknowledgements, for its own cooperative's transfers to be decided, or for a move to end.
+    /// It must wait for acknowledgements, for its own cooperative's transfers to be decided, for a move to end, or for the booked date.
     None,
 }
 
 impl Room {
-    /// The room at `home` for a request in a block of this date, given home's streams, the transfers that wait there, and its pauses.
+    /// The room at `home` for a request in a block of this date, given home's books, and its streams and pauses as they are by then.
     pub fn find(
         network: &Network,
         home: ShardId,
-        (streams, waiting, pauses): (&[Stream], &Waiting, &Pauses),
+        (streams, books, pauses): (&[Stream], &Books, &Pauses),
         signed: &SignedRequest,
         time_ms: u64,
     ) -> Self {
-        if pauses.holds_back(&signed.request) && !signed.request.has_expired(time_ms) {
+        let is_held = pauses.holds_back(&signed.request) || books.names_a_newcomer(&signed.request);
+        if is_held && !signed.request.has_expired(time_ms) {
             return Self::None;
         }
         let (submitter, rules) = (signed.request.key.submitter, network.rules());
@@ -73,7 +74,7 @@ impl Room {
             if stream.is_gone(rules) {
                 return Self::Enough;
             }
-            room = if stream.keeps_up(rules) && waiting.has_room(signed, rules) {
+            room = if stream.keeps_up(rules) && books.waiting.has_room(signed, rules) {
                 room.max(Self::in_stream(network, (home, streams), shard, submitter, weight))
             } else {
                 Self::None

@@ -35,7 +35,10 @@ use tallyport_protocol::{CooperativeId, Departure, Header, Network, Part, Rekey,
 
 pub use self::pause::MoveProgress;
 use self::{copy::Copying, pieces::Queue, shadow::Shadow};
-pub(crate) use self::{pause::Pauses, times::OwnClock};
+pub(crate) use self::{
+    pause::{Pauses, names},
+    times::OwnClock,
+};
 use crate::{
     Ledger,
     accounts::View,

@@ -22,6 +22,7 @@
 //! - **Fenced.** No shard both answers a try and has a fence of its round. So any one shard's fence proves that the round's
 //!   move will never be executed, and the council can go on without a shard that is lost.
 //! - **Dated.** No booked date is handed over that the destination would not book by itself within twice [`DATE_SLACK_MS`].
+//!   From format 4 on, an empty destination takes any up to its own date.
 //! - **One at a time.** No shard answers while it waits for an earlier move's cooperative.
 //!
 //! `protocol/tests/models/moves` checks these rules.
@@ -50,6 +51,9 @@ const MOST_PATIENCE_MS: u64 = 3_000;
 
 /// After a failure the source rests for so many times as long as it would have waited, so that the transfers catch up.
 const REST_FACTOR: u64 = 3;
+
+/// From format 4 on it also rests for this long after any move's handover. Otherwise moves in a row could hold one transfer back until it lapses.
+const REST_AFTER_MOVE_MS: u64 = 1_000;
 
 /// The destination's booked date must rise to the source's, for all of its cooperatives. So the source names the date that it will book
 /// in this time, and ends a try that goes beyond that. The destination declines unless it will book as much in twice the time.
@@ -104,7 +108,7 @@ pub struct MoveProgress {
 }
 
 /// Whether a request has a leg on, or comes from, a cooperative that passes a test.
-fn names(request: &Request, test: impl Fn(CooperativeId) -> bool) -> bool {
+pub(crate) fn names(request: &Request, test: impl Fn(CooperativeId) -> bool) -> bool {
     let mut legs = request.transfer().into_iter().flat_map(|it| it.legs());
     test(request.key.submitter) || legs.any(|leg| test(leg.account.cooperative))
 }
@@ -219,6 +223,8 @@ impl Books {
             !network.is_halted(other) && stream.keeps_up(network.rules())
         };
         let is_ready = pauses.awaited.is_empty()
+            && self.format_4.as_ref().is_none_or(|it| it.rested_ms <= elapsed_ms)
+            && !amendment.moved().any(|id| self.is_newcomer(id))
             && !amendment.is_barred_by(self.amending.fence.as_ref())
             && network.shards().zip(&self.streams).all(is_up)
             && self.are_copied(network, shard, amendment);
@@ -299,6 +305,14 @@ impl Execution<'_> {
         }
     }
 
+    /// Puts this shard's next try off while a cooperative is awaited. It comes before the block's deliveries, which may end that.
+    pub(crate) fn rest_after_moves(&mut self) {
+        let Books { format_4, added, timers, .. } = &mut self.books;
+        if let Some(own) = format_4.as_mut().filter(|_| !added.pauses.awaited.is_empty()) {
+            own.rested_ms = timers.elapsed_ms() + REST_AFTER_MOVE_MS;
+        }
+    }
+
     /// Takes a pause as far as it can go. It comes after all else that the block sends about transfers.
     pub(crate) fn tend_pause(&mut self, parent: &Header, step: Option<&Step>) {
         let (network, shard) = (self.network, self.shard);
@@ -372,8 +386,11 @@ impl Execution<'_> {
 
     /// Whether this shard is a destination, and its date is too far behind the source's.
     fn is_behind(&self, parent: &Header, pause: &Pause) -> bool {
+        // An empty shard has no period of its own to end, and may have no booked date at all.
+        let is_empty = self.network.has_format_4() && self.network.residents(self.shard).is_empty();
+        let own_ms = if is_empty { self.now_ms + 2 * DATE_SLACK_MS } else { 0 };
         self.copies(pause).next().is_some()
-            && self.booked_in(parent, 2 * DATE_SLACK_MS) < pause.booked_ms
+            && self.booked_in(parent, 2 * DATE_SLACK_MS).max(own_ms) < pause.booked_ms
     }
 
     /// This block's booked date, and what that gains in so much time. The block's own date may have leapt far beyond both.

@@ -27,6 +27,8 @@ struct Member {
     paid: i64,
     /// By the request that holds it. A reservation keeps its request's.
     holds: BTreeMap<RequestKey, i64>,
+    /// The reservations that have been made.
+    reserved: BTreeSet<RequestKey>,
     settlements: Vec<i64>,
     /// The council's two, and the agent's two.
     caps: [[Option<i64>; 2]; 2],
@@ -36,6 +38,11 @@ struct Member {
 impl Member {
     fn net_debit(&self) -> i64 {
         self.paid + self.holds.values().sum::<i64>() - self.settlements.iter().sum::<i64>()
+    }
+
+    /// What its undecided transfers hold.
+    fn undecided(&self) -> i64 {
+        self.holds.iter().filter(|(key, _)| !self.reserved.contains(key)).map(|it| it.1).sum()
     }
 
     fn cap(&self, cap: Cap) -> i64 {
@@ -80,13 +87,16 @@ impl Race {
     fn judge(&mut self, shard: ShardId, request: &Request, refusal: Option<Refusal>) {
         let (transfer, mut true_refusals) = (request.transfer().unwrap(), Vec::new());
         let is_new = matches!(transfer.purpose, Purpose::Payment | Purpose::Reserve { .. });
+        let (has_format_4, mut is_crowded_out) = (self.world.network.has_format_4(), false);
         for id in self.residents(shard).into_iter().filter(|&it| taken(transfer, it) > 0) {
             let (amount, member) = (taken(transfer, id), &mut self.members[id.0 as usize]);
             let over = (member.net_debit() + amount).saturating_sub(member.cap(Cap::NetDebitCap));
             for (leg, it) in (0..).zip(transfer.legs()).filter(|_| is_new) {
                 let (is_debit, is_own) =
                     (usize::from(leg) < transfer.debits.len(), it.account.cooperative == id);
-                if is_debit && is_own && over > 0 {
+                if is_debit && is_own && has_format_4 && (1..=member.undecided()).contains(&over) {
+                    is_crowded_out = true;
+                } else if is_debit && is_own && over > 0 {
                     true_refusals.push(Refusal { reason: Reason::OverNetDebitCap, leg });
                 } else if !is_debit
                     && !is_own
@@ -106,7 +116,15 @@ impl Race {
             }
         }
         match refusal {
-            None => assert_eq!(true_refusals, [], "{request:?} has passed a cap"),
+            None => {
+                assert!(true_refusals.is_empty() && !is_crowded_out, "{request:?} has passed a cap")
+            }
+            Some(Refusal { reason: Reason::FundsHeld, .. }) if has_format_4 => {
+                assert_eq!(true_refusals, [], "{request:?} would never fit");
+                if is_crowded_out {
+                    self.note("a refusal for undecided transfers alone");
+                }
+            }
             Some(it @ Refusal { reason: Reason::OverNetDebitCap | Reason::OverMaxPayment, .. }) => {
                 assert!(true_refusals.contains(&it), "{request:?} fits, and got {it:?}");
                 self.note(match (it.reason, self.world.home(request.key) == shard) {
@@ -130,7 +148,7 @@ impl Race {
             let member = &mut self.members[id.0 as usize];
             let is_beyond = member.net_debit() > member.cap(Cap::NetDebitCap);
             match transfer.purpose.reservation(request.key).filter(|_| has_committed) {
-                Some(of) if of == request.key => {}
+                Some(of) if of == request.key => _ = member.reserved.insert(of),
                 of => _ = member.holds.remove(&of.unwrap_or(request.key)),
             }
             if has_committed && transfer.purpose.moves_money() {
@@ -395,6 +413,8 @@ impl Race {
     fn relocate(&mut self) {
         let cooperative = CooperativeId(self.rng.random_range(0..6));
         let source = self.world.network.shard_of(cooperative).unwrap();
+        // From format 4 on a source rests after a move.
+        self.world.now_ms += if self.world.network.has_format_4() { 1_000 } else { 0 };
         self.world.play("block 0 0 0 1 1 1 2 2 2");
         self.compare();
         self.world.copy(cooperative.0, (source.0 + self.rng.random_range(1..3)) % 3);
@@ -417,11 +437,20 @@ impl Race {
 
 #[test]
 fn no_new_debit_or_hold_passes_a_cap_and_none_that_fits_is_refused() {
+    race_in(3, 11);
+}
+
+#[test]
+fn from_format_4_a_cap_declines_just_what_would_not_fit_without_the_undecided_transfers() {
+    race_in(4, 12);
+}
+
+fn race_in(format: u32, cases: usize) {
     let mut seen = BTreeMap::new();
     for seed in 0..SEEDS {
         println!("seed {seed}");
         let (members, requests, draws, pledges, heeded, blocks) = Default::default();
-        let (world, rng) = (with_agent(3), ChaCha8Rng::seed_from_u64(seed));
+        let (world, rng) = (with_agent(format), ChaCha8Rng::seed_from_u64(seed));
         let mut race = Race { world, rng, members, requests, draws, pledges, heeded, blocks, seen };
         (0..6).for_each(|id| race.amend(id));
         for step in 1..=STEPS {
@@ -435,14 +464,15 @@ fn no_new_debit_or_hold_passes_a_cap_and_none_that_fits_is_refused() {
             race.compare();
             race.step();
         }
-        race.world
-            .play(&"settle \n wait 20000 \n block 0 0 0 1 1 1 2 2 2 \n".repeat(4))
-            .aftermath();
+        // From format 4 on a step of over 10 s ages no reservation.
+        let step_ms = if format < 4 { 20_000 } else { 10_000 };
+        let round = format!("settle \n wait {step_ms} \n block 0 0 0 1 1 1 2 2 2 \n");
+        race.world.play(&round.repeat(4)).aftermath();
         seen = race.seen;
     }
     println!("{seen:#?}");
     assert!(
-        seen.len() == 11 && seen.values().all(|&it| it >= 10),
+        seen.len() == cases && seen.values().all(|&it| it >= 10),
         "a case has hardly come up: {seen:#?}"
     );
 }

@@ -29,8 +29,26 @@ impl World {
 }
 
 #[test]
-fn a_moment_of_a_wrong_date_takes_ten_seconds_from_a_reservation() {
+fn no_swings_of_the_date_take_any_time_from_a_reservation() {
     let mut world = World::new();
+    world.play(RESERVE);
+    for swing_ms in [HOUR_MS, 8_000, 10_000, 10_001, 400 * DAY_MS].repeat(8) {
+        world.play(&format!("wait {swing_ms}")).play(IS_HELD);
+        world.play(&format!("rewind {swing_ms}")).play(IS_HELD).play("restart 0");
+    }
+    world.play("run 59999 0").play(IS_HELD).play("wait 1").play(IS_RELEASED).aftermath();
+}
+
+#[test]
+fn a_shard_whose_blocks_are_all_far_apart_still_ends_a_reservation() {
+    let mut world = World::new();
+    world.play(RESERVE).play(&"wait 11000 \n block 0 \n".repeat(6)).play(IS_HELD);
+    world.play("run 10000 0").play(IS_RELEASED).aftermath();
+}
+
+#[test]
+fn in_format_3_a_moment_of_a_wrong_date_takes_ten_seconds_from_a_reservation() {
+    let mut world = chartered_in(3);
     world.play(RESERVE).play("wait 3600000").play(IS_HELD).play("rewind 3600000").play(IS_HELD);
     world.play("restart 0 \n run 49999 0").play(IS_HELD).play("wait 1").play(IS_RELEASED);
     world.aftermath();

@@ -31,7 +31,7 @@ impl Mayhem {
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
         let world = World::with(|manifest| {
             // Only format 2 takes ids that are bound to an era.
-            *manifest = manifest.clone().in_format(if seed.is_multiple_of(2) { 2 } else { 3 });
+            *manifest = manifest.clone().in_format(if seed < 40 { 2 + seed as u32 % 2 } else { 4 });
             let rules = &mut manifest.rules;
             rules.remembered_ids = rng.random_range(0..3);
             rules.id_limit = *[40, 80, 1 << 20].choose(&mut rng).unwrap();
@@ -219,7 +219,7 @@ fn no_block_gives_a_reservation_a_second_end() {
 }
 
 fn run(reserves: bool) {
-    for seed in 0..40 {
+    for seed in 0..60 {
         println!("seed {seed}");
         let mut it = Mayhem::new(seed, reserves);
         for _ in 0..150 {
@@ -231,7 +231,10 @@ fn run(reserves: bool) {
         it.world.submitted.extend(it.requests.iter().map(|signed| signed.request.clone()));
         if reserves {
             it.world.now_ms = it.world.ledgers.iter().map(|it| it.header().time_ms).max().unwrap();
-            it.world.play(&"settle \n wait 20000 \n block 0 0 0 1 1 1 2 2 2 \n".repeat(4));
+            // From format 4 on a step of over 10 s ages no reservation, and the date first makes its short falls up.
+            let (step_ms, rounds) = if seed < 40 { (20_000, 4) } else { (10_000, 16) };
+            let round = format!("settle \n wait {step_ms} \n block 0 0 0 1 1 1 2 2 2 \n");
+            it.world.play(&round.repeat(rounds));
         }
         it.world.aftermath();
     }

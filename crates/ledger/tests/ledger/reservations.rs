@@ -40,7 +40,7 @@ fn after_reserving(script: &str) {
 fn reserved_money_cannot_be_spent_and_an_acceptance_of_part_releases_the_rest() {
     after_reserving(
         "send spend 0:0=71 -> 0:2=71
-         expect spend funds_held at leg 0
+         expect spend insufficient_funds at leg 0
          send part accept r 0:0=20 -> PAYEE=20
          settle
          expect 0:0 has 80

@@ -4,6 +4,7 @@
 //! the checker must find the harm in each. Otherwise a model could pass by allowing nothing.
 //! `--nocapture` shows the counts, and each twin's shortest way to its harm.
 
+mod beginnings;
 mod clocks;
 mod council;
 mod moves;

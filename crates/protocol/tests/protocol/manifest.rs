@@ -48,7 +48,7 @@ fn the_id_covers_keys_placement_rules_and_money_but_not_addresses_or_timing() {
 
 #[test]
 fn a_file_of_another_version_is_refused_as_that_whatever_else_it_has() {
-    let text = network(|_| ()).unwrap().to_toml().replace("version = 3", "version = 2\nnew = 1");
+    let text = network(|_| ()).unwrap().to_toml().replace("version = 4", "version = 2\nnew = 1");
     assert!(matches!(Network::from_toml(&text), Err(ManifestError::Version(2))));
 }
 

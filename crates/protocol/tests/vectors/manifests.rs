@@ -18,6 +18,7 @@ pub fn all(plain: &Network, odd: &Network, resumed: &Network) -> Vec<Value> {
     let planned = |plan| Network::new(Manifest { plan: Some(plan), ..plain.manifest().clone() });
     let planned = planned(Digest([7; 32])).unwrap();
     let newer = Network::new(plain.manifest().clone().in_format(3)).unwrap();
+    let newest = Network::new(plain.manifest().clone().in_format(4)).unwrap();
     let zeros = Digest::ZERO.to_string();
     let exponent = 3.try_into().unwrap();
     let dinars = Network::new(Manifest { exponent, ..plain.manifest().clone() }).unwrap();
@@ -76,7 +77,8 @@ pub fn all(plain: &Network, odd: &Network, resumed: &Network) -> Vec<Value> {
         }),
         case("one that begins in format 3", newer.to_toml(), Some(newer.id())),
         case("its version put back", newer.to_toml().replace("version = 3", "version = 1"), None),
-        refused("a later version", |manifest| manifest.version = 4),
+        refused("a later version", |manifest| manifest.version = 5),
+        case("one that begins in format 4", newest.to_toml(), Some(newest.id())),
     ]
 }
 

@@ -33,10 +33,11 @@ use crate::{
 const STORED: &[(u32, [&str; 4])] = &[
     (2, ["406e3f501d2a141f", "baeab190243f7bcf", "68af902d951260f1", "9b51459d5df16932"]),
     (3, ["a94fdb4a1091bdb9", "060fb9524c838dad", "e342f2b2512e93d5", "b2eaac0aa9416096"]),
+    (4, ["f20ac08cec697873", "da82f45c8baf0f46", "690cb64376f9889d", "e11453a473df8a19"]),
 ];
 
 /// The digests of all that the newest format's log and its backup's head can hold.
-const LAYOUTS: (u32, [&str; 2]) = (3, ["d1d676b5e6dc4422", "ab0a8d42adcd39f5"]);
+const LAYOUTS: (u32, [&str; 2]) = (4, ["5ec5abf985dbb28b", "ab0a8d42adcd39f5"]);
 
 /// For each wire version: those of what replicas must agree on in format 2, and of the three kinds of message.
 const SAID: &[(u8, [&str; 4])] = &[
@@ -44,7 +45,7 @@ const SAID: &[(u8, [&str; 4])] = &[
     (7, ["3e2146343e11f42f", "a37404868369961a", "f8484983c7fb233a", "4fdae2c1b461a0df"]),
     (8, ["3e2146343e11f42f", "67030c8a28cd7c57", "03a8f5bdf1044f46", "3aaf5e2606641579"]),
     (9, ["3e2146343e11f42f", "a2965e0c5a744a6d", "e52a0ba367ad58ce", "c2680eb4711d0bfa"]),
-    (10, ["3e2146343e11f42f", "a2965e0c5a744a6d", "762e60ac958e8ffb", "b423bd5c9861e3c6"]),
+    (10, ["3e2146343e11f42f", "b98730abc8cd5153", "762e60ac958e8ffb", "7ff7c947c0526300"]),
 ];
 
 #[test]

@@ -243,9 +243,9 @@ async fn one_that_is_refused_is_counted_and_neither_that_nor_one_that_has_just_g
 async fn a_backup_names_its_format_and_one_of_a_later_format_is_left_alone() {
     let store = Watched::default();
     let (shard, archive, _) = store.stalled_shard().await;
-    assert!(store.has("backup/format-3"));
-    store.inner.objects().insert(archive.name("backup/format-4"), Bytes::new());
-    store.inner.objects().values_mut().for_each(|bytes| *bytes = "tallyport segment 4\n".into());
+    assert!(store.has("backup/format-4"));
+    store.inner.objects().insert(archive.name("backup/format-5"), Bytes::new());
+    store.inner.objects().values_mut().for_each(|bytes| *bytes = "tallyport segment 5\n".into());
     let is_its_own = |name: &String, _: &mut Bytes| !name.contains("verified");
     store.inner.objects().retain(is_its_own);
     let before = store.inner.objects().clone();

@@ -8,6 +8,7 @@ mod answer;
 mod archive;
 mod audit;
 mod balance;
+mod booked_dates;
 mod caps;
 mod clearing;
 mod completions;

@@ -174,7 +174,8 @@ pub async fn run(args: Args) -> Result<Answer> {
         .paragraph(format!("  {voting} voting   {behind} catching up   {silent} not answering"))
         .paragraph(busiest(&loads))
         .paragraph(programs::overview(network, &shards))
-        .paragraph(wrong_clocks(network, &shards, &pulses));
+        .paragraph(wrong_clocks(network, &shards, &pulses))
+        .paragraph(crate::booked_dates::report(network, &pulses));
     equivocation::report(answer, &shards, args.proofs.as_deref())
 }
 
@@ -318,6 +319,7 @@ fn to_json(
         "serving": (!is_unknown).then(|| is_serving(network, (shard, pulse))),
         "halted": network.is_halted(shard.shard),
         "clock_ahead_ms": pulse.map(|pulse| pulse.ahead_ms),
+        "booked_ahead_ms": pulse.and_then(|pulse| pulse.booked_ahead_ms(network, shard.shard)),
         "height": shard.height(),
         "epoch": epoch(shard),
         "voting": shard.voting(),

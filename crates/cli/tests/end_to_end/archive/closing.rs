@@ -62,8 +62,8 @@ fn an_export_names_its_format_and_leaves_alone_a_later_one_and_other_peoples_bal
     };
     let cases = [
         (copy("format parquet"), "holds something else"),
-        (copy("kv_metadata {tallyport_format: '4'}"), "is of format 4"),
-        (format!("{export}; sed -i 's/:2,/:4,/' out/export.json"), "is of format 4"),
+        (copy("kv_metadata {tallyport_format: '5'}"), "is of format 5"),
+        (format!("{export}; sed -i 's/:2,/:5,/' out/export.json"), "is of format 5"),
     ];
     for (change, refusal) in cases {
         scratch.shell(&format!("rm -rf out; mkdir out; {change}")).exits(0);

@@ -37,6 +37,11 @@ async fn told(stage: fn() -> Stage, dates: fn(u64) -> u64, height: u64) -> Vec<u
 #[tokio::test(start_paused = true)]
 async fn an_outage_soon_after_a_correction_does_not_undo_it() {
     let dates = |height| hourly(height + if (10..30).contains(&height) { 0 } else { 100 });
+    // From format 4 on, the first payment would bear that first date out.
+    let planned = || {
+        let edit = |it| Manifest { planned_ms: Some(START_MS), ..it }.in_format(3);
+        Stage::on(Shards::new(16).edited(edit), Default::default(), 0)
+    };
     let stage = planned();
     serve_live(&stage, Books::new(&stage, dates), true);
     assert_eq!(ends(&stage, &[20]).await.unwrap(), [20]);

@@ -88,10 +88,12 @@ async fn replicas_that_are_silent_or_lie_are_left_out_of_later_turns() {
 
 /// They may be of a release that would take the question for a malformed one.
 #[tokio::test(start_paused = true)]
-async fn replicas_of_format_2_are_asked_for_no_trail() {
-    let shards = Shards::new(16).edited(|it| it.in_format(2));
-    let stage = Stage::on(shards, Config::default(), 0);
-    let books = Books::new(&stage, hourly).serve(&stage);
-    assert_eq!(books.cost(&stage, of(QUIET)).await, 20);
-    assert_eq!(stage.heard_after(0).await.by(|it| matches!(it, ToReplica::Trail(..))), []);
+async fn replicas_of_formats_2_and_3_are_asked_for_no_trail() {
+    for format in [2, 3] {
+        let shards = Shards::new(16).edited(|it| it.in_format(format));
+        let stage = Stage::on(shards, Config::default(), 0);
+        let books = Books::new(&stage, hourly).serve(&stage);
+        assert_eq!(books.cost(&stage, of(QUIET)).await, 20);
+        assert_eq!(stage.heard_after(0).await.by(|it| matches!(it, ToReplica::Trail(..))), []);
+    }
 }

@@ -53,7 +53,8 @@ impl LatencyArgs {
         let events = self.trace.map(|filter| filter.parse()).transpose().context("--trace")?;
         let trace =
             workload.generate_with_surge(self.size.resolve(None), rate, surge, seconds, seed)?;
-        let conditions = Conditions { settings, trouble, run_up_us, feeds: self.feeds, events };
+        let conditions =
+            Conditions { settings, format: None, trouble, run_up_us, feeds: self.feeds, events };
         stopwatch::time_under(conditions, geography, &trace, seed)
     }
 }

@@ -6,7 +6,7 @@
 //!
 //! It also nominates the scenario's successors, and seats each once that is ready, by choice just before a fault begins.
 //! It may [add a shard](super::growth), most often in the first amendment and as the newcomer's home.
-//! If the network has begun in format 2, it switches format 3 on at such a moment too, alone or together with a change of seat.
+//! If the network has begun in an earlier format, it switches each later one on at such a moment too, alone or together with a change of seat.
 //! `moving` has what it does if the scenario has movers, and `agent` what its settlement agent does.
 //!
 //! With quorums, a motion must take effect on one shard within 10 s, and an amendment on all within 10 s more, with no further
@@ -73,8 +73,9 @@ impl<'a> Council<'a> {
             .await;
         self.pass(self.founding(&mut rng), &mut rng).await;
         let switch_at =
-            (!latest.has_format_3()).then(|| scenario.calm.mul_f64(rng.random_range(0.1..0.8)));
-        let switch = || (!latest.has_format_3()).then_some(Change::Format { format: 3 });
+            (!latest.has_format_4()).then(|| scenario.calm.mul_f64(rng.random_range(0.1..0.8)));
+        let switch =
+            || (!latest.has_format_4()).then_some(Change::Format { format: latest.format() + 1 });
         let growth = || growth::addition(self.world).filter(|_| latest.has_format_3());
         while time.now() < scenario.calm {
             if let Some((_, addition)) = growth().filter(|_| rng.random_ratio(1, 3)) {

@@ -141,6 +141,8 @@ pub struct Timed {
 pub struct Conditions {
     /// Changes to the manifest.
     pub settings: Settings,
+    /// The network's format, unless that is the newest.
+    pub format: Option<u32>,
     /// The faults.
     pub trouble: Trouble,
     /// Transfers that are due before this are played, and left out of every figure.
@@ -158,7 +160,7 @@ pub fn time(geography: Geography, trace: &Trace, seed: u64) -> Result<Timed> {
 
 /// Plays a trace's transfers.
 pub fn time_under(
-    Conditions { settings, trouble, run_up_us, feeds, events }: Conditions,
+    Conditions { settings, format, trouble, run_up_us, feeds, events }: Conditions,
     geography: Geography,
     trace: &Trace,
     seed: u64,
@@ -167,6 +169,10 @@ pub fn time_under(
     let measured = run_up_us..trace.last_us();
     let (size, mut rng) = (*trace.size(), ChaCha8Rng::seed_from_u64(seed));
     let (network, keys) = found(geography, size, &settings, &mut rng)?;
+    let network = match format {
+        Some(format) => Network::new(network.manifest().clone().in_format(format))?.into(),
+        None => network,
+    };
     let timing = network.timing().clone();
     let blows =
         trouble.blows(&network, geography.sites.into(), measured.clone(), seed, &mut rng)?;

@@ -383,6 +383,7 @@ impl Sightings {
             | Message::Heartbeat
             | Message::Part(_)
             | Message::Pausing(_)
+            | Message::Booked { .. }
             | Message::Release(_) => None,
         };
         batch.messages.iter().filter_map(transfer).collect()

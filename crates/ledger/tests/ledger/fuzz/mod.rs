@@ -17,7 +17,7 @@ use tallyport_protocol::{Message, decode, encode};
 
 use self::{
     seeds::{Fields, TARGETS},
-    targets::{VICTIM, WORLD},
+    targets::{ADDED, GROWN, VICTIM, WORLD},
 };
 use crate::harness::rng;
 
@@ -50,7 +50,8 @@ fn no_input_panics_has_two_encodings_or_proves_what_never_happened() {
 
 #[test]
 fn the_slices_that_are_mutated_have_every_kind_of_message() {
-    let messages = [1, 2].map(|source| WORLD.said(source, VICTIM.0)).concat();
+    let messages =
+        [WORLD.said(1, VICTIM.0), WORLD.said(2, VICTIM.0), GROWN.said(1, ADDED.0)].concat();
     let kinds = BTreeSet::from_iter(messages.iter().map(|message| encode(message)[0]));
     let is_kind = |&tag: &u8| {
         // A request begins with its version, which follows a draw's ticket.

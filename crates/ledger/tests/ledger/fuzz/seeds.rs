@@ -8,7 +8,7 @@ use tallyport_protocol::{
     wire::{Chunk, ChunkRequest, EntriesRequest, Excerpt, Status, ToClient, ToReplica},
 };
 
-use super::targets::{self, ALL_KEYS, Target, VICTIM, WORLD};
+use super::targets::{self, ADDED, ALL_KEYS, GROWN, Target, VICTIM, WORLD};
 
 /// An input in pieces: each number, tag, length prefix and digest, or each word of a text.
 pub type Fields = Vec<Vec<u8>>;
@@ -17,7 +17,7 @@ pub type Fields = Vec<Vec<u8>>;
 pub type Seeds = fn() -> Vec<Fields>;
 
 /// Every target, with its name and its seeds.
-pub const TARGETS: [(&str, Target, Seeds); 12] = [
+pub const TARGETS: [(&str, Target, Seeds); 13] = [
     ("to_replica", targets::to_replica, questions),
     ("to_client", targets::to_client, answers),
     ("history", targets::history, history),
@@ -27,6 +27,7 @@ pub const TARGETS: [(&str, Target, Seeds); 12] = [
     ("names", targets::names, names),
     ("snapshot", targets::snapshot, snapshots),
     ("slice", targets::slice, slices),
+    ("booked", targets::booked, || vec![fields(&GROWN.slice(ShardId(1), ADDED))]),
     ("block", targets::block, blocks),
     ("requests", targets::requests, requests),
     ("previews", targets::previews, || vec![fields(&previews())]),

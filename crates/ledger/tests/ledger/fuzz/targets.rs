@@ -319,3 +319,21 @@ pub fn requests(bytes: &[u8]) -> bool {
     world.aftermath();
     accepted
 }
+
+/// The shard that [`GROWN`] has added.
+pub const ADDED: ShardId = ShardId(3);
+
+/// A world whose added shard has a newcomer, and has yet to be told a booked date.
+pub static GROWN: LazyLock<World> = LazyLock::new(|| {
+    let mut world = crate::harness::council::chartered();
+    world.add_shard(0).admit_to(&[0, 1, 2, 3], ADDED.0);
+    world
+});
+
+/// A slice for that shard.
+pub fn booked(bytes: &[u8]) -> bool {
+    let Some(slice) = canonical::<Slice>(bytes) else { return false };
+    let Ok(draft) = GROWN.draft(ADDED, &[], &[], &[slice]) else { return false };
+    assert_eq!(draft.header().booked_ms(), GROWN.now_ms);
+    true
+}

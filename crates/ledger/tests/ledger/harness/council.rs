@@ -4,9 +4,11 @@ use std::sync::Arc;
 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
+use tallyport_ledger::Ledger;
 use tallyport_protocol::{
     Amendment, Amount, Change, Charter, CooperativeId, Council, Enactment, Founder, Inputs,
-    InvalidInputs, Limits, Manifest, Motion, SecretKey, ShardId, Signed, Step,
+    InvalidInputs, Limits, Manifest, Motion, NewReplica, NewShard, SecretKey, ShardId, Signed,
+    Step,
 };
 
 use super::{World, rng, with_standing_votes};
@@ -82,6 +84,29 @@ impl World {
         self
     }
 
+    /// Adds shard 3, which makes its first block.
+    pub fn add_shard(&mut self, planned_ms: u64) -> &mut Self {
+        self.keys.replicas.extend((30..37).map(key));
+        let replicas = std::array::from_fn(|index| NewReplica {
+            key: key(30 + index as u64).public(),
+            address: format!("added-{index}:1"),
+            site: "local".to_owned(),
+        });
+        self.amend(&[], Change::AddShard(NewShard { planned_ms, replicas }.into()));
+        self.ledgers.push(Ledger::genesis(self.network.clone(), ShardId(3), None).unwrap());
+        self.history.push(Vec::new());
+        let first = self.draft(ShardId(3), &[], &[], &[]).unwrap();
+        self.finalize(first);
+        self.catch_up(&[0, 1, 2])
+    }
+
+    /// Admits cooperative 6.
+    pub fn admit_to(&mut self, shards: &[u16], shard: u16) -> &mut Self {
+        self.keys.cooperatives.push(key(20));
+        let [key, recovery] = [20, 21].map(|number| key(number).public());
+        self.amend(shards, Change::Admit { shard: ShardId(shard), key, recovery, limits: LIMITS })
+    }
+
     /// Has every shard execute the amendment that copies a cooperative.
     pub fn copy(&mut self, cooperative: u32, to: u16) -> &mut Self {
         let shards = Vec::from_iter(self.network.shards().map(|it| it.0));
@@ -98,7 +123,9 @@ impl World {
             self.amendment(0, Change::Move { cooperative }),
             self.network.shard_of(cooperative).unwrap(),
         );
-        for _ in 0..100 {
+        for turn in 0..100 {
+            // The source rests after an earlier move.
+            self.now_ms += if turn == 50 { 1_000 } else { 0 };
             self.try_step(source.0, step(&signed)).unwrap();
             if self.ledgers[source.index()].settled().next_network().epoch() > self.network.epoch()
             {

@@ -58,6 +58,9 @@ fn an_acceptance_and_a_rejection_race_each_other_and_the_deadline() {
 fn a_reservation_races_its_acceptance_and_its_payers_spending() {
     let witnesses = vec![
         Property::sometimes("it holds the spending off", |_, s| aborted(s, 2, Reason::FundsHeld)),
+        Property::sometimes("once it is made, it declines the spending", |_, s| {
+            aborted(s, 2, Reason::InsufficientFunds) && !committed(s, 1)
+        }),
         Property::sometimes("what is not accepted is spent", |_, s| {
             committed(s, 1) && committed(s, 2)
         }),

@@ -265,6 +265,7 @@ impl Wish {
             Self::Resume(args) => args.check_backups(session).await?,
             _ => {}
         }
+        super::dates::check_beginnings(session, &[&proposed[..], &changes].concat()).await?;
         for change in changes {
             if matches!(
                 change,

@@ -5,9 +5,8 @@
 
 use std::collections::BTreeSet;
 
-use anyhow::{Context, Result, anyhow, bail, ensure};
-use futures::future::join_all;
-use tallyport_client::{Client, Credentials, PULSE_PATIENCE, WrongClock, health::survey};
+use anyhow::{Context, Result, anyhow, ensure};
+use tallyport_client::{Credentials, PULSE_PATIENCE, health::survey};
 use tallyport_net::{Event, Links, Peer, Rights, tcp};
 use tallyport_protocol::{
     Change, FAULTS, LiveNetwork, ReplicaId, Versions, encode,
@@ -15,6 +14,7 @@ use tallyport_protocol::{
 };
 use tokio::time::timeout;
 
+use super::dates;
 use crate::{programs, session::Session};
 
 #[derive(clap::Args)]
@@ -26,6 +26,10 @@ pub struct Readiness {
     /// Switch a format on although gateways or other clients are too old for it. They get no answer until they are upgraded
     #[arg(long)]
     cut_off_old_clients: bool,
+
+    /// Switch format 3 on although a shard's date has lately leapt by over a year. Every day until then is closed for good
+    #[arg(long)]
+    believe_leaps: bool,
 }
 
 impl Readiness {
@@ -69,7 +73,9 @@ impl Readiness {
             "these replicas are not ready for format {format}:\n{unready}\
              Upgrade them first. Replace one that is dead, or name it with --leave-behind"
         );
-        check_dates(&client).await?;
+        if format == 3 {
+            dates::check_switch(&client, self.believe_leaps).await?;
+        }
         if self.cut_off_old_clients {
             return Ok(());
         }
@@ -88,20 +94,6 @@ impl Readiness {
         );
         Ok(())
     }
-}
-
-/// A shard's booked date starts from its date at the switch, and never falls.
-async fn check_dates(client: &Client) -> Result<()> {
-    let shards = client.network().shards();
-    let pulses = join_all(shards.clone().map(|shard| client.pulse(shard))).await;
-    for (shard, pulse) in shards.zip(pulses) {
-        if let Some(wrong) = pulse.ok().and_then(|it| WrongClock::by(it.ahead_ms)) {
-            bail!(
-                "this machine's {wrong}. Put that right first: shard {shard} would book by its date"
-            );
-        }
-    }
-    Ok(())
 }
 
 /// Whose clients are linked to any of these replicas, and do not speak this wire.

@@ -67,7 +67,11 @@ impl Args {
             0 => self.make_replicas(folder, network)?,
             _ => self.replicas.iter().map(|it| it.0.clone()).collect(),
         };
-        let planned_ms = if makes_keys { incoming::date_ms(folder)? } else { unix_ms() };
+        let planned_ms = match makes_keys {
+            _ if network.has_format_4() => 0,
+            true => incoming::date_ms(folder)?,
+            false => unix_ms(),
+        };
         let (shards, _) = replicas.as_chunks();
         let add = |it: &[_; REPLICAS]| NewShard { planned_ms, replicas: it.clone() };
         Ok(shards.iter().map(|it| Change::AddShard(add(it).into())).collect())

@@ -18,6 +18,7 @@
 
 mod balancing;
 mod changes;
+mod dates;
 mod formats;
 mod growth;
 mod key_room;
@@ -362,6 +363,7 @@ async fn submit(session: &Session, files: &[PathBuf], readiness: &Readiness) -> 
             if let Proposed::Amendment(signed) = &proposal.proposed {
                 // A machine may have gone back since the proposal was made.
                 readiness.check(session, &signed.motion.changes).await?;
+                dates::check_beginnings(session, &signed.motion.changes).await?;
             }
             shards::submit(session, &proposal, files).await
         }

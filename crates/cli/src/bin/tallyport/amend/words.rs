@@ -97,8 +97,11 @@ fn of_changes(changes: &[Change], network: &Network) -> String {
                 format!("\n      {seat} at {address}, in site {site}, key {}", it.key)
             });
             format!(
-                "Shard {shard} is added, as planned at {}. It has no cooperative yet. Every program and verifier must be of a release that knows this change.{}",
-                date(added.planned_ms),
+                "Shard {shard} is added{}. It has no cooperative yet. Every program and verifier must be of a release that knows this change.{}",
+                match added.planned_ms {
+                    0 => String::new(),
+                    planned_ms => format!(", as planned at {}", date(planned_ms)),
+                },
                 String::from_iter(seats)
             )
         }

@@ -7,6 +7,7 @@
 //! 2. The history after them **shows** that much time passing, and one [leap](LEAPS) more. Only small
 //!    steps from one date to the next count, so neither a clock that goes wrong nor one that is put
 //!    right makes anything older. A long idle spell looks the same, and does not count either.
+//! 3. They are older than every reservation that is open on any of the shards, since its answer needs its notice.
 //!
 //! A retention under [`LEAST_DAYS`] counts as that many.
 //!
@@ -52,6 +53,9 @@ const _: () = assert!(
     LEAST_DAYS as usize > RETURN_WINDOW_DAYS + 1 && LEAST_DAYS * 86_400 > MAX_RESERVATION_S
 );
 
+/// A reservation's notice is taken to be dated no further before its id, whichever shard has it.
+const NOTICE_LEAD_MS: u64 = 86_400_000;
+
 const DELETIONS_AT_ONCE: usize = 16;
 
 const SHARDS_ASKED_AT_ONCE: usize = 40;
@@ -92,19 +96,24 @@ pub async fn run(Args { yes, network_ended, source }: Args) -> Result<Answer> {
     let retention_days = || source.session.network().rules().retention_days;
     let days = retention_days();
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    let mut cuts = Vec::new();
+    let (mut aged, mut reserved_ms) = (Vec::new(), u64::MAX);
     for archive in &source.archives {
         let Some(ledger) = source.anchor(archive).await?.0 else {
             return Ok(Answer::error(Verdict::Unknown, source.without_anchor(archive.shard())));
         };
-        match Cut::find(archive, &ledger, now_ms).await {
-            Ok(cut) => cuts.push(cut),
+        reserved_ms = reserved_ms.min(ledger.oldest_reservation_ms().unwrap_or(u64::MAX));
+        match Cut::aged(archive, &ledger, now_ms).await {
+            Ok(ends) => aged.push(ends),
             Err(ArchiveError::Store(failure)) => return Err(failure.into()),
             Err(flaw) => {
                 let why = format!("shard {}: {flaw}, so nothing was deleted", archive.shard());
                 return Ok(Answer::error(Verdict::Negative, why));
             }
         }
+    }
+    let mut cuts = Vec::new();
+    for (archive, ends) in source.archives.iter().zip(aged) {
+        cuts.push(Cut::before(archive, &ends, reserved_ms).await?);
     }
     if yes && let Some(refusal) = unheard().await {
         return Ok(refusal);
@@ -154,7 +163,12 @@ async fn hear_every_shard(Source { session, .. }: &Source) -> Result<(), Answer>
 }
 
 impl Cut {
-    async fn find(archive: &Archive, ledger: &Ledger, now_ms: u64) -> Result<Self, ArchiveError> {
+    /// The end and the latest date of each stretch of segments that is beyond the retention, oldest first.
+    async fn aged(
+        archive: &Archive,
+        ledger: &Ledger,
+        now_ms: u64,
+    ) -> Result<Vec<(u64, u64)>, ArchiveError> {
         let retention_ms =
             archive.network().rules().retention_ms().max(u64::from(LEAST_DAYS) * 86_400_000);
         let (leap_ms, pruned) = (retention_ms / LEAPS, archive.pruned().await?);
@@ -175,14 +189,27 @@ impl Cut {
         };
         let later_ms = ends.iter().skip(1).map(|&(_, time_ms)| time_ms).chain([anchor_ms]);
         let steps = Vec::from_iter(ends.iter().zip(later_ms).map(|(it, to_ms)| step(it.1, to_ms)));
-        let (mut shown_ms, mut keep_from, mut latest_ms) = (steps.iter().sum::<i128>(), 0, None);
+        let (mut shown_ms, mut aged) = (steps.iter().sum::<i128>(), Vec::new());
         for ((end, time_ms), step) in ends.into_iter().zip(steps) {
             let is_dated_old = time_ms.saturating_add(retention_ms) < anchor_ms.min(now_ms);
             if !is_dated_old || shown_ms < (retention_ms + leap_ms).into() {
                 break;
             }
-            (keep_from, latest_ms, shown_ms) = (end, latest_ms.max(Some(time_ms)), shown_ms - step);
+            aged.push((end, time_ms));
+            shown_ms -= step;
         }
+        Ok(aged)
+    }
+
+    /// Cuts those of them that are from before a reservation with this date in its id.
+    async fn before(
+        archive: &Archive,
+        aged: &[(u64, u64)],
+        reserved_ms: u64,
+    ) -> Result<Self, StoreFailure> {
+        let cut = aged.iter().take_while(|it| it.1.saturating_add(NOTICE_LEAD_MS) < reserved_ms);
+        let keep_from = cut.clone().last().map_or(0, |it| it.0);
+        let latest_ms = cut.map(|it| it.1).max();
         let present = archive.list().await?;
         let segments = present.iter().map(|run| run.end.min(keep_from).saturating_sub(run.start));
         Ok(Self { shard: archive.shard(), keep_from, latest_ms, segments: segments.sum() })

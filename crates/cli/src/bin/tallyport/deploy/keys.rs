@@ -113,6 +113,7 @@ impl Holders {
 
 pub fn keygen(args: &KeygenArgs) -> Result<Answer> {
     let plan = Plan::read(&args.plan)?;
+    plan.check_age()?;
     let holders = args.holders.of(&plan)?;
     let part = party::make_keys(&args.dir, &plan, &holders)?;
     let headline = format!(

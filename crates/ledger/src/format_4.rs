@@ -1,0 +1,31 @@
+//! The state that format 4 adds.
+//!
+//! Before format 4 it takes no bytes and is not hashed, so it must keep its default there. The switch converts nothing: a
+//! shard goes on from that default. From then on the state is [certified](Books::roots), and ends each snapshot.
+//!
+//! | Rule of format 4 | Where |
+//! |---|---|
+//! | A payment is booked neither before its shard or its cooperative began, nor in a final period | `beginnings.rs` |
+//! | Only undecided transfers make a refusal transient, for funds and caps alike | `commit/declines.rs` |
+//! | A jump of the date takes no time from a reservation | `timers.rs` |
+//! | A move begins only once the transfers that the last one held back have had time to start | `moving/pause.rs` |
+
+use borsh::{BorshDeserializeBounded, BorshSerialize};
+
+use crate::{beginnings::Beginnings, books::Books, format_3::InFormat, timers::Unevenness};
+
+/// What format 4 adds to a shard's books.
+#[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
+pub(crate) struct Format4 {
+    pub beginnings: Beginnings,
+    pub unevenness: Unevenness,
+    /// The elapsed time before which the shard begins no move, since another has just ended.
+    pub rested_ms: u64,
+}
+
+impl Books {
+    /// That state, as a snapshot has it and as a block hashes it.
+    pub fn additions_of_format_4(&self) -> InFormat<&Format4> {
+        InFormat(self.format_4.as_ref())
+    }
+}
