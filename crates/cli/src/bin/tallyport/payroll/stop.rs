@@ -104,7 +104,8 @@ impl Refusal {
             Self::OtherUnpaid { unpaid, said } => format!(
                 "the lines that are unpaid under this name add up to {} than --expect-unpaid. \
                  Declined lines are among them, and returned ones are not.\nCompare the file with \
-                 the statements, and take out any line that you have paid in another way.",
+                 the statements, and take out any line that you have paid in another way. If this \
+                 correction has been run before, leave out --correction and --expect-unpaid to finish it.",
                 if unpaid > said { "more" } else { "less" },
             ),
             Self::Other(text) => text.clone(),
