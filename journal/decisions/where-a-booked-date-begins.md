@@ -42,7 +42,7 @@ An empty shard has no say in which days are final, so the auditor may have close
 The wait is one hop between shards, and none on a shard that is in use and not catching up. On a shard that is in use, just after an outage of a week, it is two hours, for the newcomer alone. Its requests are then aborted as `expired` after their 5 s.
 
 **A wrong guess.** At first a newcomer also waited for a late launch to catch up. The simulator, once it had plans of ten days before, showed requests that lapsed: only a payment ends a launch, and the newcomer could make none.
-A sweep then showed three more. An added shard that was told a lagging date kept its newcomer waiting for hours (seed 41200032). And a launch whose blocks were all booked ahead never ended, so it believed a later leap of 30 days (41200025). A first block in 1970 ended an added shard's launch before it had been told anything (41200029).
+A sweep then showed three more. An added shard that was told a lagging date kept its newcomer waiting for hours (seed 41200032). And a launch whose blocks were all booked ahead never ended, so it believed a later leap of 30 days (41200025). An added shard that was told while its clocks were in 1970 booked up to that date only, and never tried again (41200029). The first guess at that one, that such a block ended the launch, was a flaw too, but not the cause.
 
 ## Before format 4
 

@@ -27,7 +27,9 @@ Its council switches from format 2 or 3 to format 4 in the midst of faults, besi
 | `tallyport-lab sim --amendments --moves` and | Seeds | Passed |
 |---|---|--:|
 | `--switch --add-shard --agent` | 60 from 41100000 | 60 |
+| `--switch --reservations` | 140 from 41000000 | 140 |
+| `--switch --add-shard --reservations` | 60 from 41300000 | 60 |
 | `--add-shard --gateways`, in format 4 from the start | 60 from 41200000 | 55, and then 59 |
 
-The failures were [three flaws in the new rule for launches](../decisions/where-a-booked-date-begins.md#a-new-cooperative), which were fixed.
+The failures were [three flaws in the new rule for launches](../decisions/where-a-booked-date-begins.md#a-new-cooperative), which were fixed. The last seed passed after the third fix, and only the row of 41300000 was run whole on that final code.
 Seed 7700034 no longer fails on the code before format 4 either, so it shows nothing now.

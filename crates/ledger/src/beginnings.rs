@@ -85,6 +85,12 @@ impl Execution<'_> {
             }
         }
 
+        // The own date may have been wrong when the shard was told.
+        if !own.newcomers.is_empty() && own.floor_ms < u64::MAX {
+            let least_ms = &mut self.books.added.least_booked_ms;
+            *least_ms = own.floor_ms.min(self.now_ms).max(*least_ms);
+        }
+
         // A launch needs no catching up, since the first payment ends it. A cooperative that is on its way here may bring a later date.
         let (residents, pauses) = (network.residents(shard), &self.books.added.pauses);
         if !own.newcomers.is_empty()

@@ -130,10 +130,10 @@ fn so_it_may_on_an_added_shard_that_is_told_a_date_which_lags() {
     let mut world = chartered_in(4);
     world.play(&format!("wait {} \n block 0 1 2", 30 * DAY_MS));
     world.add_shard(0).admit_to(ALL, 3);
-    // A moment in 1970 does not end its launch.
+    // A moment in 1970 neither ends its launch, nor wastes what it is told meanwhile.
     let now_ms = std::mem::replace(&mut world.now_ms, 86_400_000);
-    world.play("block 3").now_ms = now_ms;
-    assert!(world.play("settle").serves_the_newcomer());
+    world.play("block 3 \n deliver 0>3 1>3 2>3").now_ms = now_ms;
+    assert!(world.play("settle \n block 3").serves_the_newcomer());
     assert_eq!(world.booked_ms(3), world.now_ms);
 }
 
