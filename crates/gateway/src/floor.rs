@@ -7,7 +7,8 @@
 //!
 //! `height` has two sectors, which are written in turn, so a power cut garbles only the one that nobody
 //! was answered for. They are written in place, which takes one sync and no room on the disk.
-//! The cooperatives of a [pool](crate::pool) share each write: it goes to the next one's file, and a start reads them all.
+//! The cooperatives of a [pool](crate::pool) share each sync, which their files take in turn. Every file is written, so any
+//! folder can leave the pool. A start reads them all, and gives each what a power cut may have taken from it.
 //! `amendments` is replaced first, whenever the network has changed. `network.toml` may be read-only.
 //! `former-homes` has a header of each shard that the cooperative has left. It is replaced until those are from after the move.
 
@@ -42,7 +43,7 @@ const SECTOR_BYTES: usize = 4096;
 #[derive(Debug)]
 pub struct Floor {
     network: LiveNetwork,
-    /// The one that was written longest ago is first.
+    /// The one that was synced longest ago is first.
     disks: Mutex<Vec<Disk>>,
 }
 
@@ -81,6 +82,10 @@ impl Floor {
             disks.push(disk);
             seen.merge(&its);
         }
+        if disks.len() > 1 {
+            // A disk that fails shows at its next turn.
+            disks.iter_mut().for_each(|it| _ = it.write_height(&network, &seen));
+        }
         Ok((Self { network, disks: disks.into() }, seen))
     }
 
@@ -97,8 +102,9 @@ impl Floor {
         }));
         // They are on several shards only once one has moved.
         let mut shards = BTreeSet::new();
-        for mut disk in Vec::from_iter(disks.extract_if(.., |it| shards.insert(it.shard(network))))
-        {
+        let due = Vec::from_iter(disks.extract_if(.., |it| shards.insert(it.shard(network))));
+        disks.iter().for_each(|it| _ = it.write_older_sector(network, seen));
+        for mut disk in due {
             let written = disk.write_height(network, seen);
             results.push(written.map_err(|cause| Error::file(disk.data.join(HEIGHT), cause)));
             disks.push(disk);
@@ -190,19 +196,23 @@ impl Disk {
     }
 
     fn write_height(&mut self, network: &Network, seen: &Seen) -> io::Result<()> {
+        if self.file.is_none() {
+            self.file = Some(self.make_file(network)?);
+        }
+        self.write_older_sector(network, seen)?.sync_data()?;
+        self.older = 1 - self.older;
+        Ok(())
+    }
+
+    /// Syncs nothing, and leaves the sector that was synced last alone. Returns the file.
+    fn write_older_sector(&self, network: &Network, seen: &Seen) -> io::Result<&File> {
         let shard = self.shard(network);
         let height = seen.heights.get(shard);
         let mut sector = encode(&(height, !height));
         sector.extend(seen.headers.get(&shard).map(encode).unwrap_or_default());
         sector.resize(SECTOR_BYTES, 0);
-        let file = match &self.file {
-            Some(file) => file,
-            None => self.file.insert(self.make_file(network)?),
-        };
-        file.write_all_at(&sector, (self.older * SECTOR_BYTES) as u64)?;
-        file.sync_data()?;
-        self.older = 1 - self.older;
-        Ok(())
+        let file = self.file.as_ref().ok_or(ErrorKind::NotFound)?;
+        file.write_all_at(&sector, (self.older * SECTOR_BYTES) as u64).map(|()| file)
     }
 }
 
@@ -233,7 +243,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_pool_starts_from_its_last_write_and_each_of_its_folders_from_a_recent_one() {
+    fn each_folder_of_a_pool_has_its_last_write() {
         let opening = Opening::Generated { accounts_per_cooperative: 1, balance: Amount(1) };
         let (manifest, _) =
             Manifest::generate(1, 3, opening, Rules::new(1, 3), 20_000, &mut rand::rng());
@@ -248,8 +258,16 @@ mod tests {
         for height in 1..=8 {
             let heights = [(ShardId(0), height)].into_iter().collect();
             floor.write(&Seen { heights, ..Seen::default() }).unwrap();
-            assert_eq!(open(&[0, 1, 2]).1.heights.get(ShardId(0)), height);
+            assert_eq!([0, 1, 2].map(|id| open(&[id]).1.heights.get(ShardId(0))), [height; 3]);
+        }
+
+        // A power cut garbles what was not synced. The next start gives each folder the pool's height.
+        for disk in &floor.disks.lock()[..2] {
+            let at = (disk.older * SECTOR_BYTES) as u64;
+            disk.file.as_ref().unwrap().write_all_at(&[1; 16], at).unwrap();
         }
         assert_eq!([0, 1, 2].map(|id| open(&[id]).1.heights.get(ShardId(0))), [7, 8, 6]);
+        assert_eq!(open(&[0, 1, 2]).1.heights.get(ShardId(0)), 8);
+        assert_eq!([0, 1, 2].map(|id| open(&[id]).1.heights.get(ShardId(0))), [8; 3]);
     }
 }
