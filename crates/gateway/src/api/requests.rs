@@ -39,6 +39,8 @@ enum Found {
     Record(Arc<Record>),
     /// The id was never decided, and never will be.
     Never(RequestId),
+    /// It is older than the network or its retention, and may have committed.
+    Forgotten(RequestKey),
 }
 
 /// Make a transfer
@@ -153,6 +155,7 @@ pub async fn get_receipt(gateway: Shared, Path(name): Path<Name>, seen: Seen) ->
     let (id, stage) = match find(&gateway, name, deadline, seen).await? {
         Found::Record(record) => (record.id(), record.stage.clone()),
         Found::Never(id) => (id, Stage::TooLate),
+        Found::Forgotten(key) => (key.id, Stage::Forgotten),
     };
     let file = match stage {
         Stage::Decided(decided) => decided.receipt().to_file(),
@@ -205,6 +208,9 @@ pub async fn look_up(
     let record = match find(gateway, name, wait.of_get(gateway)?, seen).await? {
         Found::Record(record) => record,
         Found::Never(id) => return Err(Refusal::NeverDecided(id).into()),
+        Found::Forgotten(key) => {
+            return Ok(Json(Request::forgotten(gateway.dispatcher.network(), key)));
+        }
     };
     if !is_wanted(&record.request.action) {
         return Err(Kind::NotFound.because(format!("request {} is of another kind", record.id())));
@@ -240,6 +246,9 @@ async fn find(
                 return Err(name.not_here(gateway, deadline).await);
             }
             name.check_not_foreign(gateway, deadline).await.map(|()| Found::Never(id))
+        }
+        Err(Refusal::Client(tallyport_client::Error::Unknown { key, too_old: true })) => {
+            Ok(Found::Forgotten(key))
         }
         Err(refusal) => Err(refusal.into()),
     }
