@@ -454,14 +454,15 @@ impl Client {
         self.answered(Ok((shard, self.start(|core, now| core.list(now, first))))).await
     }
 
-    /// A cooperative's decided requests that have these ids and digests, in any order. Only home is asked, and for no proof.
+    /// A cooperative's decided requests that have these ids and digests, in any order, or else some ids that have
+    /// been pruned. Only its homes are asked, and for no proof.
     pub(crate) async fn requests(
         &self,
         submitter: CooperativeId,
         wanted: BTreeMap<RequestKey, Digest>,
-    ) -> Result<Vec<Request>, Error> {
+    ) -> Result<Result<Vec<Request>, Vec<RequestKey>>, Error> {
         if wanted.is_empty() {
-            return Ok(Vec::new());
+            return Ok(Ok(Vec::new()));
         }
         let home = self.readable(submitter)?;
         self.answered(Ok((home, self.start(|core, now| core.requests(now, home, wanted))))).await

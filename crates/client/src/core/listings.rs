@@ -4,11 +4,15 @@ use std::collections::BTreeMap;
 
 use tallyport_protocol::{
     AccountId, CooperativeId, CountProof, Digest, ListingProof, OnceKey, OnceProof, OnceRange,
-    ReplicaId, Request, RequestKey, ShardId, wire::Serial,
+    ReplicaId, RequestKey, ShardId, wire::Serial,
 };
 use tokio::sync::oneshot;
 
-use super::{Answer, Core, hearing::Lie, questions::Question};
+use super::{
+    Answer, Core,
+    hearing::Lie,
+    questions::{Fetched, Question},
+};
 use crate::{OnceRecords, ProvedPosition, answers::Listing, clock::Moment};
 
 impl Core {
@@ -49,11 +53,12 @@ impl Core {
         now: Moment,
         shard: ShardId,
         wanted: BTreeMap<RequestKey, Digest>,
-    ) -> Answer<Vec<Request>> {
+    ) -> Answer<Fetched> {
         let (reply, answer) = oneshot::channel();
         let former_homes =
             wanted.keys().take(1).flat_map(|it| self.network.former_homes(it.submitter)).collect();
-        let question = Question::Requests { shard, former_homes, wanted, found: Vec::new(), reply };
+        let (found, pruned) = Default::default();
+        let question = Question::Requests { shard, former_homes, wanted, found, pruned, reply };
         self.ask(now, question, now.saturating_add(self.deadline));
         answer
     }

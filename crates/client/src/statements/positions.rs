@@ -68,8 +68,8 @@ struct Tally {
     positions: Positions,
     /// The latest to have been right comes first.
     guesses: Vec<Terms>,
-    /// The own requests that have to be fetched, with their digests.
-    unknown: BTreeMap<RequestKey, Digest>,
+    /// The own requests that have to be fetched, with their digests and the numbers of their last entries.
+    unknown: BTreeMap<RequestKey, (Digest, u64)>,
 }
 
 impl<C: Copies> Statements<C> {
@@ -126,7 +126,7 @@ impl Tally {
         let digest = first.request.expect("a payment's first leg is a debit of its submitter");
         match self.guess(network, entries, digest) {
             Some(request) => self.add_request(&request),
-            None => _ = self.unknown.insert(first.key, digest),
+            None => _ = self.unknown.insert(first.key, (digest, entries[entries.len() - 1].number)),
         }
     }
 
@@ -156,7 +156,14 @@ impl Tally {
     }
 
     async fn fetch(&mut self, client: &Client) -> Result<(), Error> {
-        for request in client.requests(self.own, mem::take(&mut self.unknown)).await? {
+        let (unknown, cooperative) = (mem::take(&mut self.unknown), self.own);
+        let wanted = unknown.iter().map(|(&key, &(digest, _))| (key, digest)).collect();
+        // Copies of entries can outlast their requests.
+        let too_old = |pruned: Vec<RequestKey>| {
+            let resume_after = pruned.iter().map(|it| unknown[it].1).fold(0, u64::max);
+            Error::TooOld { cooperative, resume_after }
+        };
+        for request in client.requests(cooperative, wanted).await?.map_err(too_old)? {
             self.add_request(&request);
             let terms = Terms {
                 lifetime_ms: request.expires_ms.saturating_sub(request.key.id.time_ms()),
