@@ -14,6 +14,9 @@
 //! A new store does not say what was pruned before it was made. If no peer has a segment, and more than can be faulty
 //! say that it has been pruned, the replica notes that in its store. A store with its oldest segment takes no such note, so
 //! a first segment that is old enough to be pruned is fetched only once all others are here.
+//!
+//! A replica *gives up* a segment that its store denies, and that no peer gives in a slow round. It still asks for it in every round.
+//! The segment is *gone* while a quorum of peers say that they have given it up too. Three of those are correct, and have each asked everyone.
 
 use std::{
     convert::Infallible,
@@ -27,7 +30,7 @@ use futures::channel::{mpsc, oneshot};
 use rangemap::RangeSet;
 use tallyport_net::MAX_FRAME_BYTES;
 use tallyport_protocol::{
-    BlockDecisions, Digest, FAULTS, Finality, Header, REPLICAS, SignatureBatch,
+    BlockDecisions, Digest, FAULTS, Finality, Header, QUORUM, REPLICAS, SignatureBatch,
     catalog::{Catalog, Closing, Index, Summary},
 };
 
@@ -81,6 +84,8 @@ pub enum Want {
     Archived,
     /// The number below which the other's segments have been pruned.
     Horizon,
+    /// Whether the other has given up this segment.
+    GivenUp(u64),
 }
 
 /// The answer. It is empty if the other has nothing to give.
@@ -93,6 +98,7 @@ pub enum Offer {
     Index(Option<Index>),
     Archived(u64),
     Horizon(u64),
+    GivenUp(Option<u64>),
 }
 
 /// The questions that a history has, each with the peer to ask.
@@ -133,6 +139,9 @@ impl History {
             }
             Want::Archived => Offer::Archived(self.archived_below()),
             Want::Horizon => Offer::Horizon(self.holdings().horizon),
+            Want::GivenUp(number) => {
+                Offer::GivenUp(self.holdings().has_given_up(number).then_some(number))
+            }
         }
     }
 
@@ -164,6 +173,9 @@ impl History {
                 tried.insert(number..number + 1);
                 if self.restore(number, &mut asking).await.is_none() {
                     failures += 1;
+                    if self.give_up(number, &asking).await {
+                        continue;
+                    }
                     unfound.insert(number..number + 1);
                     // Otherwise each silent peer would be waited for once more for every pruned segment.
                     if !unfound.contains(&(number + 1)) {
@@ -180,6 +192,28 @@ impl History {
                 self.sleep(PAUSE).await;
             }
         }
+    }
+
+    /// Whether it lacks only segments that are gone.
+    pub fn has_all_that_is_left(&self) -> bool {
+        self.holdings().has_all_that_is_left()
+    }
+
+    /// Gives up a segment that was not to be had, if peers had the time. Returns whether it is gone, and so was not pruned.
+    async fn give_up(&self, number: u64, asking: &Asking) -> bool {
+        if asking.patience < SLOW_PATIENCE || !self.holdings().give_up(number) {
+            return false;
+        }
+        let mut peers = 0;
+        let count = |_, offer| {
+            peers += usize::from(matches!(offer, Offer::GivenUp(Some(it)) if it == number));
+            (peers >= QUORUM).then_some(())
+        };
+        // No store is read for the answer.
+        let mut prompt = Asking { patience: PATIENCE, ..*asking };
+        let is_gone = self.ask(Want::GivenUp(number), &mut prompt, count).await.is_some();
+        self.holdings().note_gone(number, is_gone);
+        is_gone
     }
 
     /// Looks for missing segments in a store that the backfill no longer waits for.

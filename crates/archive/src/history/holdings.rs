@@ -97,6 +97,12 @@ pub struct Holdings {
     archived: RangeSet<u64>,
     /// Those that were, until the store turned out not to have them.
     lost: RangeSet<u64>,
+    /// The segments that the store has denied or spoiled, and not merely failed to answer for.
+    pub denied: RangeSet<u64>,
+    /// Those of them that no peer has given either.
+    given_up: RangeSet<u64>,
+    /// Those of these that a quorum of peers had given up too, when they were last asked.
+    gone: RangeSet<u64>,
     /// The store says that it has the segments below this, which has yet to be borne out.
     hint: u64,
     /// Those that are believed on that word alone, and have yet to be listed.
@@ -300,6 +306,7 @@ impl Holdings {
         self.files.insert(number, File { number, bytes, written, is_inherited, serial });
         self.filed.insert(number..number + 1);
         self.failed_reads.remove(&number);
+        self.turned_up(number..number + 1);
         self.files_bytes += bytes;
         self.recent.extend(self.loose.remove_entry(&number));
         let is_full = self.recent.len() > RECENT_SEGMENTS;
@@ -424,9 +431,32 @@ impl Holdings {
 
     /// Notes that the store does not have a segment, which may give the lie to its word.
     pub fn found_lacking(&mut self, number: u64) {
+        self.denied.insert(number..number + 1);
         if (self.horizon..self.hint).contains(&number) {
             self.hint = 0;
         }
+    }
+
+    /// Notes that no peer has given a segment. Returns whether the store has denied it too.
+    pub fn give_up(&mut self, number: u64) -> bool {
+        let is_nowhere = self.denied.contains(&number) && !self.is_kept(number);
+        self.given_up.extend(is_nowhere.then_some(number..number + 1));
+        is_nowhere
+    }
+
+    pub fn has_given_up(&self, number: u64) -> bool {
+        self.given_up.contains(&number) && self.denied.contains(&number)
+    }
+
+    /// Notes whether a quorum of peers has given up a segment too.
+    pub fn note_gone(&mut self, number: u64, is_gone: bool) {
+        self.gone.remove(number..number + 1);
+        self.gone.extend((is_gone && self.has_given_up(number)).then_some(number..number + 1));
+    }
+
+    /// Whether nothing is missing but segments that are gone.
+    pub fn has_all_that_is_left(&self) -> bool {
+        !self.is_short() && self.newest_missing(&self.gone).is_none()
     }
 
     /// Notes that the segments below `horizon` are gone for good.
@@ -459,14 +489,10 @@ impl Holdings {
             let unwritten = self.loose.range(gap.clone()).filter(|(_, loose)| loose.is_whole());
             gap.end - gap.start - unwritten.count() as u64
         };
-        let (open, decisions) = self.open_decisions();
-        let is_short = self.gap(open, decisions).is_some()
-            || self.held.is_owing()
-            || !self.unlisted.is_empty();
         Health {
             unarchived_bytes,
             room_bytes: limit_bytes.min(disk_bytes.unwrap_or(u64::MAX)),
-            missing_segments: gaps.map(missing).sum::<u64>().max(is_short.into()),
+            missing_segments: gaps.map(missing).sum::<u64>().max(self.is_short().into()),
             repairs: self.repairs,
             failures: self.failures,
         }
@@ -481,6 +507,17 @@ impl Holdings {
     pub fn open_decisions(&self) -> (u64, Range<u64>) {
         let open = self.catalog.summaries().next_back().expect("one segment is open");
         (open.last_segment(), open.decisions.clone())
+    }
+
+    fn is_short(&self) -> bool {
+        let (open, decisions) = self.open_decisions();
+        self.gap(open, decisions).is_some() || self.held.is_owing() || !self.unlisted.is_empty()
+    }
+
+    fn turned_up(&mut self, numbers: Range<u64>) {
+        for set in [&mut self.denied, &mut self.given_up, &mut self.gone] {
+            set.remove(numbers.clone());
+        }
     }
 
     /// Returns whether the file was the segment's present one.
@@ -508,6 +545,7 @@ impl Holdings {
     fn verify(&mut self, numbers: Range<u64>) {
         if !numbers.is_empty() {
             self.archived.insert(numbers.clone());
+            self.turned_up(numbers.clone());
             self.held.verify(numbers);
         }
     }

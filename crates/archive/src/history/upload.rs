@@ -164,6 +164,7 @@ impl History {
     pub(super) fn lose(&self, number: u64, error: &ArchiveError) {
         if let ArchiveError::Store(failure) = error {
             self.failed(failure);
+            self.holdings().denied.remove(number..number + 1);
         }
         if error.needs_repair() && self.holdings().lose(number) {
             tracing::warn!("in the archive, {error}");

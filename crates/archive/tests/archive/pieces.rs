@@ -37,7 +37,7 @@ async fn assert_backfilled_beside(lie: fn(&mut Offer)) {
     rig.wires.lock().lies[2] = Some(|offer| match offer {
         Offer::Blocks(blocks) => assert!(encode(blocks).len() < 3 << 19),
         Offer::Piece(piece) => assert!(encode(piece).len() < 3 << 19),
-        Offer::Index(_) | Offer::Archived(_) | Offer::Horizon(_) => {}
+        Offer::Index(_) | Offer::Archived(_) | Offer::Horizon(_) | Offer::GivenUp(_) => {}
     });
     rig.start(0).await;
     rig.record(0, 0..0);

@@ -111,7 +111,7 @@ async fn a_replica_with_nothing_gets_everything_although_two_peers_lie() {
         |offer| match offer {
             Offer::Blocks(blocks) => _ = blocks.drain(..blocks.len().min(1)),
             Offer::Index(index) => index.iter_mut().for_each(|index| index.0.swap(0, 1)),
-            Offer::Piece(_) | Offer::Archived(_) | Offer::Horizon(_) => {}
+            Offer::Piece(_) | Offer::Archived(_) | Offer::Horizon(_) | Offer::GivenUp(_) => {}
         },
         |offer| {
             let Offer::Blocks(blocks) = offer else { return };
@@ -191,6 +191,7 @@ async fn disks_that_are_lost_in_turn_lose_nothing_however_much_waits_for_the_sto
         Offer::Index(index) => *index = None,
         Offer::Piece(piece) => *piece = None,
         Offer::Archived(below) | Offer::Horizon(below) => *below = u64::MAX,
+        Offer::GivenUp(_) => {}
     }));
     for index in 0..5 {
         rig.disks[index] = Default::default();

@@ -168,6 +168,10 @@ pub enum PeerMessage {
     HasJumps(Digest),
     /// All of them, for a peer that may have other ones.
     Jumps(Vec<Jump>),
+    /// Asks whether the receiver has given up this segment.
+    WantGivenUp(u64),
+    /// That segment, if neither the sender's store nor any peer has given it to the sender.
+    GivenUp(Option<u64>),
 }
 
 /// Which of a shard's proofs a relay wants.

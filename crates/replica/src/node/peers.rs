@@ -151,6 +151,8 @@ impl Node {
             WantIndex(carrier, digest) => self.on_want_history(peer, Want::Index(carrier, digest)),
             WantArchived => post.to_peers([peer], &Archived(storage.history().archived_below())),
             WantHorizon => self.on_want_history(peer, Want::Horizon),
+            WantGivenUp(number) => self.on_want_history(peer, Want::GivenUp(number)),
+            GivenUp(number) => storage.history().heard(peer, Offer::GivenUp(number)),
             Horizon(below) => storage.history().heard(peer, Offer::Horizon(below)),
             History(blocks) => storage.history().heard(peer, Offer::Blocks(blocks)),
             Piece(piece) => storage.history().heard(peer, Offer::Piece(piece)),

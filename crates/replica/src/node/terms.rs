@@ -127,9 +127,8 @@ impl Node {
             let epoch = PeerMessage::Epoch(network.proved().epoch());
             self.post.to_peers(self.successors().map(|it| it.index), &epoch);
         }
-        // The last holder of a stretch of history may be the next to go, so a learner must have all of it.
-        let is_whole =
-            || !self.storage.has_amnesia() && self.storage.health().missing_segments == 0;
+        // The last holder of a stretch of history may be the next to go, so a learner must have all that is left.
+        let is_whole = || !self.storage.has_amnesia() && self.storage.has_all_that_is_left();
         if !self.term.is_seated && self.sync.is_past_lost_votes() && is_whole() {
             self.post.to_shard(&PeerMessage::Tip(self.chain.tip().view));
         }
@@ -205,7 +204,8 @@ impl Node {
                 return matches!(message, Epoch(_));
             }
             Epoch(_) | WantChain(_) | WantBlock(_) | WantChunk(_) | WantCustody(_)
-            | WantHistory(..) | WantPiece(..) | WantIndex(..) | WantArchived | WantHorizon => {
+            | WantHistory(..) | WantPiece(..) | WantIndex(..) | WantArchived | WantHorizon
+            | WantGivenUp(_) => {
                 return true;
             }
             Rejoin(nonce) => self.mempool.take_nonce(guest.index, nonce),

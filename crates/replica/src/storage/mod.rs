@@ -208,6 +208,11 @@ impl Storage {
         Health { missing_segments: health.missing_segments.max(is_short.into()), ..health }
     }
 
+    /// Whether nothing is missing but segments that its peers have lost too.
+    pub fn has_all_that_is_left(&self) -> bool {
+        self.covers_the_state() && self.history.has_all_that_is_left()
+    }
+
     /// Keeps a final block's decisions and entries.
     pub fn record(&self, finalized: Finalized) {
         recovery::record(&self.history, finalized.into_proved());

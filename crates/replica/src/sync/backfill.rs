@@ -34,6 +34,7 @@ pub(crate) fn ask_for_history(peer: u8, want: Want) -> Envelope {
         Want::Index(carrier, digest) => PeerMessage::WantIndex(carrier, digest),
         Want::Archived => PeerMessage::WantArchived,
         Want::Horizon => PeerMessage::WantHorizon,
+        Want::GivenUp(number) => PeerMessage::WantGivenUp(number),
     };
     Envelope::to_peer(peer, question)
 }
@@ -95,6 +96,7 @@ impl Synchronizer {
             Offer::Index(index) => PeerMessage::Index(index),
             Offer::Archived(below) => PeerMessage::Archived(below),
             Offer::Horizon(below) => PeerMessage::Horizon(below),
+            Offer::GivenUp(number) => PeerMessage::GivenUp(number),
         };
         Envelope::to_peer(peer, answer)
     }

@@ -1,0 +1,78 @@
+//! A new replica does without a segment only if its peers have lost it too.
+
+use std::sync::atomic::Ordering::Relaxed;
+
+use tallyport_archive::history::Offer;
+use tallyport_protocol::REPLICAS;
+
+use crate::rig::{Rig, pass};
+
+const LOST: u64 = 3;
+
+/// Six replicas, of which these have lost a segment, and an empty one that has yet to start.
+async fn after_a_loss(losers: impl IntoIterator<Item = usize>) -> Rig {
+    let rig = Rig::new(8).run(1..REPLICAS).await;
+    for archive in losers.into_iter().map(|it| rig.archive(it)) {
+        archive.store().delete(&archive.segment_name(LOST)).await.unwrap();
+    }
+    rig
+}
+
+/// Starts replica 0, and returns whether it has all that is left at any time in ten minutes.
+async fn is_ever_ready(rig: &mut Rig) -> bool {
+    // The others drop the segments that they have in memory.
+    for index in 1..REPLICAS {
+        rig.start(index).await;
+        let open = rig.catalog().open_segment();
+        let first = rig.books.blocks.partition_point(|(filing, _)| filing.segment < open);
+        rig.record(index, first..rig.books.blocks.len());
+    }
+    rig.start(0).await;
+    rig.record(0, 0..0);
+    for _ in 0..600 {
+        pass(1).await;
+        if rig.history(0).has_all_that_is_left() {
+            return true;
+        }
+    }
+    false
+}
+
+/// It withholds the segments that it is asked for, and says that one is gone.
+fn lie(offer: &mut Offer) {
+    match offer {
+        Offer::Blocks(blocks) => blocks.clear(),
+        Offer::GivenUp(number) => *number = Some(LOST),
+        _ => {}
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_that_all_have_lost_is_not_waited_for_although_one_denies_that() {
+    let mut rig = after_a_loss(1..REPLICAS).await;
+    rig.wires.lock().lies[1] = Some(|offer| *offer = Offer::GivenUp(None));
+    assert!(is_ever_ready(&mut rig).await);
+    assert_eq!(rig.history(0).health().missing_segments, 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn two_liars_cannot_keep_from_it_what_one_correct_peer_has() {
+    let mut rig = after_a_loss(1..REPLICAS - 1).await;
+    rig.wires.lock().lies[1..3].fill(Some(lie));
+    assert!(is_ever_ready(&mut rig).await);
+    assert_eq!(rig.history(0).health().missing_segments, 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_segment_in_stores_that_are_down_is_not_gone() {
+    let mut rig = after_a_loss([3, 4]).await;
+    rig.wires.lock().lies[1..3].fill(Some(lie));
+    rig.stores[5..].iter().for_each(|store| store.is_down.store(true, Relaxed));
+    assert!(!is_ever_ready(&mut rig).await);
+    assert_eq!(rig.history(0).health().missing_segments, 1);
+
+    rig.stores[6].is_down.store(false, Relaxed);
+    pass(60).await;
+    assert!(rig.history(0).has_all_that_is_left());
+    rig.assert_archived(0).await;
+}

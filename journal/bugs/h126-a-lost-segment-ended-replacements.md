@@ -1,0 +1,15 @@
+# H126. After one lost segment, no replica of its shard could be replaced
+
+**Status.** Fixed.
+
+**Found by** an independent test, by a language model.
+
+**How it showed.** A shared store lost one old object. A learner had all that any peer had, and `amend seat` waited for ever. So a stolen key would have kept its seat.
+
+**Cause.** A learner called itself ready only with no segment missing, because the replica that leaves may be a segment's last holder.
+
+**Fix.** [A learner does without a segment that it and five peers have each given up](../decisions/a-segment-that-is-gone.md).
+
+**Cost.** Two messages in wire 10. After a loss, a replacement needs five upgraded peers that answer.
+
+**Test.** `crates/archive/tests/archive/gone.rs`, with liars and with stores that are down.
