@@ -1,4 +1,4 @@
-# Format 4 is four rules in the same state machine, and one optional piece of state
+# Format 4 is a few rules in the same state machine, and one optional piece of state
 
 **Topic.** Format 4.
 
@@ -31,4 +31,4 @@ Asking each replica for its wire would have given trails to format 3 too, for a 
 
 A manifest's version is part of the network id, so every seeded run became another run. The stored digests of formats 2 and 3 did not change.
 Two runs of `slow_disks` among liars then had a late transfer: 10.2 s with syncs of 250 ms, and 10.5 s in one of 16 seeds with 200 ms. Format 4 is not the cause. Over seeds 19 to 42 at 200 ms, the longest wait was 6.6 to 9.3 s in format 3, and 6.4 to 8.9 s in format 4.
-Those two tests keep their old runs, in format 3, and the first new run is marked as [T57](../bugs/t57-slower-disks-under-churn.md). One seed with moves showed [H123](../bugs/h123-moves-in-a-row-let-transfers-lapse.md), which became the fourth rule.
+Those two tests keep their old runs, in format 3, and the first new run is marked as [T57](../bugs/t57-slower-disks-under-churn.md). One seed with moves showed [H123](../bugs/h123-moves-in-a-row-let-transfers-lapse.md), which became the fourth rule. [T93](../bugs/t93-put-off-notices-kept-money-held.md) brought a fifth.

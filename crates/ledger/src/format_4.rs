@@ -8,6 +8,7 @@
 //! | A payment is booked neither before its shard or its cooperative began, nor in a final period | `beginnings.rs` |
 //! | Only undecided transfers make a refusal transient, for funds and caps alike | `commit/declines.rs` |
 //! | A jump of the date takes no time from a reservation | `timers.rs` |
+//! | Notices that are put off keep no reservation's money held | `commit/reservations.rs` |
 //! | A move begins only once the transfers that the last one held back have had time to start | `moving/pause.rs` |
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};

@@ -40,12 +40,17 @@ const EXPIRIES_PER_BLOCK: usize = 256;
 /// An expiry that finds no room in its stream, or a move under way, releases the money. Its notices are put off for this long.
 const PUT_OFF_MS: u64 = 1_000;
 
+/// Reservations by their deadlines.
+type Queue = Records<(u64, RequestId), ()>;
+
 /// One cooperative's reservations that have not ended.
 #[derive(Clone, Default)]
 pub(crate) struct Reservations {
     by_id: Records<RequestId, Reservation>,
-    /// Those of them that are not promised.
-    by_deadline: Records<(u64, RequestId), ()>,
+    /// Those of them that are open.
+    open: Queue,
+    /// Those whose notices are put off.
+    put_off: Queue,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, BorshSerialize, BorshDeserializeBounded)]
@@ -99,7 +104,7 @@ impl Reservations {
 
     /// When the steady clock will next find one whose time is up.
     pub fn next_deadline_ms(&self) -> Option<u64> {
-        self.by_deadline.first().map(|(deadline_ms, _)| deadline_ms)
+        self.firsts().map(|(deadline_ms, _)| deadline_ms).min()
     }
 
     /// The date in the oldest one's id.
@@ -119,20 +124,36 @@ impl Reservations {
         reservation.into_iter().for_each(|it| self.insert(id, it));
     }
 
-    fn first_due(&self, clock_ms: u64) -> Option<RequestId> {
-        self.by_deadline.first().filter(|it| it.0 <= clock_ms).map(|(_, id)| id)
+    fn firsts(&self) -> impl Iterator<Item = (u64, RequestId)> {
+        self.open.first().into_iter().chain(self.put_off.first())
+    }
+
+    /// From format 4, one that still holds money comes before any that is put off.
+    fn first_due(&self, clock_ms: u64, has_format_4: bool) -> Option<RequestId> {
+        let mut due = self.firsts().filter(|it| it.0 <= clock_ms);
+        if has_format_4 { due.next() } else { due.min() }.map(|(_, id)| id)
+    }
+
+    fn queue(&mut self, state: State) -> Option<&mut Queue> {
+        match state {
+            State::Open => Some(&mut self.open),
+            State::Promised => None,
+            State::PutOff => Some(&mut self.put_off),
+        }
     }
 
     fn insert(&mut self, id: RequestId, reservation: Reservation) {
         self.by_id.insert(id, reservation);
-        if reservation.state != State::Promised {
-            self.by_deadline.insert((reservation.deadline_ms, id), ());
+        if let Some(queue) = self.queue(reservation.state) {
+            queue.insert((reservation.deadline_ms, id), ());
         }
     }
 
     fn remove(&mut self, id: RequestId) -> Reservation {
         let reservation = self.by_id.remove(id).expect("a reservation ends once");
-        self.by_deadline.remove((reservation.deadline_ms, id));
+        if let Some(queue) = self.queue(reservation.state) {
+            queue.remove((reservation.deadline_ms, id));
+        }
         reservation
     }
 }
@@ -149,9 +170,11 @@ impl BorshDeserializeBounded for Reservations {
         budget: &mut Budget,
     ) -> io::Result<Self> {
         let by_id = Records::<_, Reservation>::deserialize_bounded_alloc(reader, budget)?;
-        let unpromised = by_id.iter().filter(|(_, it)| it.state != State::Promised);
-        let by_deadline = unpromised.map(|&(id, it)| ((it.deadline_ms, id), ())).collect();
-        Ok(Self { by_id, by_deadline })
+        let [open, put_off] = [State::Open, State::PutOff].map(|state| {
+            let such = by_id.iter().filter(|(_, it)| it.state == state);
+            such.map(|&(id, it)| ((it.deadline_ms, id), ())).collect()
+        });
+        Ok(Self { by_id, open, put_off })
     }
 }
 
@@ -274,8 +297,11 @@ impl Execution<'_> {
     pub(super) fn expire_reservations(&mut self) {
         let (residents, clock_ms) =
             (self.network.slots(self.shard), self.books.steady_clock().witnessed_ms());
+        let has_format_4 = self.network.has_format_4();
         let first_due = |own: &CooperativeState| {
-            own.reservations.first_due(own.added.clock.at(clock_ms)).filter(|_| !own.is_shadow())
+            own.reservations
+                .first_due(own.added.clock.at(clock_ms), has_format_4)
+                .filter(|_| !own.is_shadow())
         };
         let due = self.books.cooperatives.iter().filter_map(first_due).count();
         for (slot, &submitter) in residents.iter().enumerate().filter(|_| due > 0) {

@@ -249,6 +249,20 @@ fn the_payers_money_is_released_on_time_while_the_payees_shard_is_out_and_its_st
 }
 
 #[test]
+fn notices_that_are_put_off_keep_no_other_reservations_money_held() {
+    let mut world = World::with(|manifest| manifest.rules.stream_weight = 8);
+    for member in 0..800 {
+        world.play(&format!("send r reserve 60 0:{}=1 -> 1:0=1 \n settle", member % 8));
+    }
+    world.play("run 60000 0 \n block 0 0 0 0 0 0 0");
+    assert_eq!(world.audit().reserved, 0);
+    world.play(
+        "send r reserve 2 0:8=100 -> 3:0=100 \n block 0 \n expect 0:8 has 100 held 100
+         wait 2000 \n block 0 0 0 \n expect 0:8 has 100 \n restart 0",
+    );
+}
+
+#[test]
 fn a_block_ends_only_so_many_and_no_cooperatives_pile_holds_up_anothers() {
     let mut world = World::new();
     for member in 0..300 {
