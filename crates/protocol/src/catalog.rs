@@ -239,6 +239,12 @@ impl Summary {
         })
     }
 
+    /// Whether these segments have an entry of a cooperative, or a request that it made while it lived on their shard.
+    pub fn has_any_of(&self, id: CooperativeId) -> bool {
+        let is_its = |it: Origin| it == Origin::Resident(id) || it == Origin::Late(id);
+        self.ids.iter().any(|it| is_its(it.0)) || !self.entries(id).is_empty()
+    }
+
     /// The numbers of a series' entries in these segments. If its cooperative has left and come back, some between are elsewhere.
     pub fn entries(&self, series: impl Into<Series>) -> Range<u64> {
         find(&self.entries, series.into()).cloned().unwrap_or_default()

@@ -60,7 +60,7 @@ pub(super) async fn stretches(
     if *dates_ms == Selection::default().dates_ms {
         return Ok(vec![Stretch { after, until: latest }]);
     }
-    let after = after.max(departed_before(sources, count, dates_ms.start));
+    let after = after.max(departed_before(sources, &count.departures, dates_ms.start));
     // What was pruned is older than the oldest entry that is kept, unless time stepped back before that one.
     let hides_nothing = |oldest: Entry| {
         oldest.time_ms < dates_ms.start && (oldest.era <= after || retained_ms <= dates_ms.start)
@@ -92,7 +92,15 @@ pub(super) async fn cursor(
     pruned_ms: impl Future<Output = Result<u64, Error>>,
 ) -> Result<u64, Error> {
     let cut = Cut { time_ms, calendar: Some(calendar) };
-    match last_of_any_era(sources, cut, departed_before(sources, count, time_ms), latest, 1).await {
+    match last_of_any_era(
+        sources,
+        cut,
+        departed_before(sources, &count.departures, time_ms),
+        latest,
+        1,
+    )
+    .await
+    {
         Err(error @ Error::TooOld { resume_after, .. }) if resume_after <= latest => {
             let found = last_of_any_era(sources, cut, resume_after, latest, 1).await?;
             if found > resume_after || pruned_ms.await? <= time_ms { Ok(found) } else { Err(error) }
@@ -102,18 +110,23 @@ pub(super) async fn cursor(
 }
 
 /// The last entry of the stays that ended before a date, or 0.
-fn departed_before(sources: &Sources<impl Copies>, count: &Statement, date_ms: u64) -> u64 {
-    Departure::before(&count.departures, date_ms).last().map_or(0, |it| it.count(sources.series))
+pub(super) fn departed_before(
+    sources: &Sources<impl Copies>,
+    all: &[Departure],
+    date_ms: u64,
+) -> u64 {
+    Departure::before(all, date_ms).last().map_or(0, |it| it.count(sources.series))
 }
 
 /// Like [`cursor`], among the entries that are kept, or up to `grain` entries before it. Searches for any dates read the same few entries.
 pub(super) async fn near(
     sources: &Sources<impl Copies>,
+    departures: &[Departure],
     latest: u64,
     time_ms: u64,
     grain: u64,
 ) -> Result<u64, Error> {
-    let mut after = 0;
+    let mut after = departed_before(sources, departures, time_ms).min(latest);
     loop {
         match last_of_any_era(sources, time_ms.into(), after, latest, grain).await {
             Err(Error::TooOld { resume_after, .. }) if resume_after > after => after = resume_after,

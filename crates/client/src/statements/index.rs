@@ -10,7 +10,7 @@ use std::{
 };
 
 use rangemap::RangeSet;
-use tallyport_protocol::{Entry, RequestId, RequestKey, Series};
+use tallyport_protocol::{Departure, Entry, RequestId, RequestKey, Series};
 
 /// Fingerprints are kept and dropped for so many consecutive entries at once.
 pub(super) const CELL_ENTRIES: u64 = 128;
@@ -31,9 +31,11 @@ pub(super) struct Index {
     bookmarks: Latest<RequestId, Progress, BOOKMARKS>,
     /// The network no longer keeps the entries up to this cursor.
     pub pruned: u64,
+    /// How the cooperative's earlier stays ended.
+    pub departures: Vec<Departure>,
 }
 
-/// The first so many entries after a multiple of [`CELL_ENTRIES`].
+/// The first so many entries after a multiple of [`CELL_ENTRIES`], or after a departure. So filling one takes only one shard.
 #[derive(Default)]
 struct Cell {
     fingerprints: Vec<[u32; 2]>,
@@ -53,8 +55,9 @@ impl Index {
     /// Takes consecutive entries that [begin early enough](Self::resumes_at).
     pub fn note(&mut self, series: Series, entries: &[Entry]) {
         for entry in entries {
-            let (place, key) = ((entry.number - 1) % CELL_ENTRIES, subject(series, entry));
-            let Cell { fingerprints, times_ms } = self.cells.entry(entry.number - 1 - place);
+            let start = self.cell_of(series, entry.number - 1);
+            let (place, key) = (entry.number - 1 - start, subject(series, entry));
+            let Cell { fingerprints, times_ms } = self.cells.entry(start);
             if entry.number - 1 == self.pruned && (fingerprints.len() as u64) < place {
                 fingerprints.resize(place as usize, [PRUNED; 2]);
             }
@@ -72,9 +75,18 @@ impl Index {
     }
 
     /// From where to read, so that the entry after `cursor` is noted. It is beyond `cursor` if that one already is.
-    pub fn resumes_at(&self, cursor: u64) -> u64 {
-        let start = cursor - cursor % CELL_ENTRIES;
+    pub fn resumes_at(&self, series: Series, cursor: u64) -> u64 {
+        let start = self.cell_of(series, cursor);
         start + self.cells.values.get(&start).map_or(0, |it| it.fingerprints.len() as u64)
+    }
+
+    /// The cursor at which the stay began that has the entry after `cursor`.
+    pub fn stay_of(&self, series: Series, cursor: u64) -> u64 {
+        self.departures.iter().map(|it| it.count(series)).rfind(|&it| it <= cursor).unwrap_or(0)
+    }
+
+    fn cell_of(&self, series: Series, cursor: u64) -> u64 {
+        (cursor - cursor % CELL_ENTRIES).max(self.stay_of(series, cursor))
     }
 
     /// Adds all that has been read since `progress` was made.

@@ -38,6 +38,10 @@ impl<C: Copies> Statements<C> {
     /// Notes a statement's count, and keeps its entries at hand.
     pub(crate) fn keep(&self, statement: &Statement) {
         self.sources.keep(&statement.entries);
+        let departures = &mut self.index().departures;
+        if departures.len() < statement.departures.len() {
+            departures.clone_from(&statement.departures);
+        }
         self.sources.note_latest(statement.latest);
     }
 

@@ -3,6 +3,7 @@
 //! Replicas keep no index by id, so the reader builds [its own](super::index) from certified entries, which all
 //! of its searches share. A search reads what that lacks, outward from the entries that are dated like the id.
 //! The date decides only the order, since an outage or a wrong clock can put an entry anywhere.
+//! A stay that ended before that date comes late in the order, so what is new is found without any former home.
 //!
 //! An id is absent once every entry that the network keeps has been ruled out, up to a [pulse](crate::Client::pulse)
 //! that was taken during the call. No search has a budget. Its caller drops it when time is up, and the next
@@ -23,6 +24,9 @@ use crate::Error;
 
 /// An entry is late far more often than early, so a search reads this many times as far forward as back.
 const FORWARD_BIAS: u64 = 4;
+
+/// It reads this many entries of the later stays before it turns to one that ended before the id's date.
+const LATER_STAYS_FIRST: u64 = 16 * RUN_ENTRIES;
 
 /// An id that is dated less than this long after the oldest entry that is kept may have had entries that are pruned.
 const PRUNING_MARGIN_MS: u64 = 86_400_000;
@@ -50,6 +54,8 @@ pub(crate) enum Scope {
 #[derive(Clone, Copy)]
 struct Bearings {
     floor: u64,
+    /// The end of the stays that ended before the id's date.
+    departed: u64,
     likeliest: u64,
     latest: u64,
 }
@@ -130,13 +136,14 @@ impl<C: Copies> Statements<C> {
             if let (Some(&first), Some(&last)) = (wanted.first(), wanted.last()) {
                 // A request's entries are consecutive, so they are whole once both neighbours are another's.
                 let latest = self.latest_known();
-                let beside = first.saturating_sub(2).max(pruned)..latest.min(last + 1);
+                let stay = self.index().stay_of(self.series, first - 1);
+                let beside = first.saturating_sub(2).max(pruned).max(stay)..latest.min(last + 1);
                 let Some(gap) = nearest_gap(&progress, beside, first) else { return Ok(found) };
                 self.read(gap.start..latest.min(gap.end.next_multiple_of(CELL_ENTRIES))).await?;
                 continue;
             }
             self.index().set_bookmark(id, &progress);
-            let Some(Bearings { floor, likeliest, latest }) = bearings else {
+            let Some(known @ Bearings { floor, departed, likeliest, latest }) = bearings else {
                 bearings = Some(self.bearings(id, scope).await?);
                 continue;
             };
@@ -145,8 +152,11 @@ impl<C: Copies> Statements<C> {
             if scope == Scope::All && pulse.is_none() && gap_after(likeliest).is_none() {
                 // The replica that gave the count may be behind, so this does not wait for all the past to be read.
                 pulse = Some(self.client.pulse_in_time(self.series.cooperative()).await?);
-                bearings = Some(Bearings { floor, likeliest, latest: self.latest().await? });
-            } else if let Some(gap) = gap_after(floor) {
+                bearings = Some(Bearings { latest: self.latest().await?, ..known });
+            } else if let Some(gap) = gap_after(floor.max(departed))
+                .filter(|gap| gap.start < likeliest + LATER_STAYS_FIRST)
+                .or_else(|| gap_after(floor))
+            {
                 self.read(gap).await?;
             } else if pruned <= floor || matches!(scope, Scope::SinceItsDate | Scope::AroundItsDate)
             {
@@ -168,10 +178,14 @@ impl<C: Copies> Statements<C> {
 
     async fn bearings(&self, id: RequestId, scope: Scope) -> Result<Bearings, Error> {
         let latest = self.latest().await?;
-        let near = |time_ms| dates::near(&self.sources, latest, time_ms, CELL_ENTRIES);
+        let departures = self.index().departures.clone();
+        let near = |time_ms| dates::near(&self.sources, &departures, latest, time_ms, CELL_ENTRIES);
+        let departed = dates::departed_before(&self.sources, &departures, id.time_ms());
         let floor = match scope {
             Scope::All => 0,
-            Scope::After(floor) => return Ok(Bearings { floor, likeliest: floor, latest }),
+            Scope::After(floor) => {
+                return Ok(Bearings { floor, departed, likeliest: floor, latest });
+            }
             Scope::SinceItsDate | Scope::AroundItsDate => {
                 // Home takes an id before its date, and this shard's date may be behind home's.
                 let lead_ms = u64::from(self.client.network().rules().id_lead_ms);
@@ -183,7 +197,7 @@ impl<C: Copies> Statements<C> {
             Scope::AroundItsDate => latest.min(near(due_ms).await? + CELL_ENTRIES),
             _ => latest,
         };
-        Ok(Bearings { floor, likeliest: near(id.time_ms()).await?, latest })
+        Ok(Bearings { floor, departed, likeliest: near(id.time_ms()).await?, latest })
     }
 
     /// Those of the matches that really are about `id`.
@@ -206,7 +220,7 @@ impl<C: Copies> Statements<C> {
         let _turn = self.indexing.take(cursors.start / RUN_ENTRIES).await;
         let (after, pruned) = {
             let index = self.index();
-            (index.resumes_at(cursors.start), index.pruned)
+            (index.resumes_at(self.series, cursors.start), index.pruned)
         };
         if after.max(pruned) > cursors.start {
             return Ok(());

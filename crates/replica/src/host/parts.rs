@@ -132,7 +132,8 @@ pub struct Limits {
     pub queue_weight: u32,
     /// The weight of deliveries and requests that this replica puts in a block.
     pub proposal_weight: u32,
-    /// For how long it skips a leader that has wasted its turns.
+    /// For how long it skips a leader that has wasted its turns. A new `replica.toml` leaves it out, since release 0.2.0 refuses it.
+    #[serde(skip_serializing)]
     pub bench_ms: u32,
 }
 

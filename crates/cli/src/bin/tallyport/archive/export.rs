@@ -339,8 +339,13 @@ impl Wanted<'_> {
         let period = self.extent.from_ms..self.extent.until_ms;
         let is_new =
             |end, time_ms| !self.earlier.is_some_and(|it| it.has(archive.shard(), end, time_ms));
-        let is_wanted = |Summary { segments, dates, .. }: &Summary| {
+        // A chain that follows its cooperative to a new home needs nothing of that shard's earlier history, which may be pruned.
+        let is_new_home =
+            self.earlier.is_some_and(|it| !it.open_segments.contains_key(&archive.shard()));
+        let newcomer = self.extent.cooperative.filter(|_| is_new_home);
+        let is_wanted = |summary @ Summary { segments, dates, .. }: &Summary| {
             segments.end > self.oldest
+                && newcomer.is_none_or(|id| summary.has_any_of(id))
                 && period.start <= dates.latest_ms
                 && dates.earliest_ms < period.end
                 && is_new(segments.end, dates.latest_ms)
