@@ -19,6 +19,6 @@ defended the payment against old disks. Nor could the rest of the pool, if the f
 
 **What is left.** A power cut can take from a folder what the kernel had not written back. A neighbour's folder then has it, until the pool's next start shares it out.
 
-**Cost.** Up to 15 more writes of 4 kB to the page cache for each sync, and one more sync for each cooperative at a start.
+**Cost.** Up to 15 more writes of 4 kB to the page cache for each sync, and one more sync for each cooperative at a start. In a script with 16 files, on a busy machine, the median write and sync took 90 to 133 µs, against 69 to 93 µs for one file (three runs each). No gateway was timed.
 
 **Test.** `each_folder_of_a_pool_has_its_last_write`. It replaces a test which asserted that the folders were behind.

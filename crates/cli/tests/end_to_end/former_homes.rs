@@ -12,6 +12,7 @@ use crate::{
     archive::past::Past,
     gateway::{
         caller::{Caller, payment},
+        iso20022::write_payment,
         keys::{new_gateway, uuid},
     },
     harness::{Scratch, TWO_SHARDS, eventually},
@@ -73,6 +74,19 @@ fn a_network_that_began_in_format_2_pays_a_new_payroll_while_the_former_home_is_
     scratch.json("transfer --timeout 100 --from 1:1=1.00 --to 2:1=1.00", 0);
     fs::write(scratch.path("pay.csv"), "from,to,amount\n1:1,2:1,400\n").unwrap();
     scratch.json(&(scratch.payroll("pay.csv", "1:1", "may") + " --timeout 15"), 0);
+}
+
+#[test]
+fn an_iso_payment_that_waits_for_the_former_home_names_it() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --gateways 1 --in-format 2 --currency EUR"));
+    scratch.json("amend --timeout 100 format 3", 0);
+    leave_a_dead_home(&scratch);
+    write_payment(&scratch, "T-1", unix_ms());
+    eventually("it has paid, or says why not", || {
+        let sent = scratch.run("iso20022 send pay.xml --as 1");
+        sent.code == Some(0) || sent.stdout.contains("former shard 1")
+    });
 }
 
 #[test]

@@ -308,6 +308,7 @@ impl From<Refusal> for Problem {
             | Refusal::Lapsed(_)
             | Refusal::TurnedAway(_)
             | Refusal::RegisterPruned
+            | Refusal::RegisterUnread { .. }
             | Refusal::Full
             | Refusal::DiskSilent
             | Refusal::Client(_)

@@ -194,6 +194,10 @@ pub enum Refusal {
     Lapsed(RequestId),
     #[error("ids of the last five days have been pruned, so this one may have paid")]
     RegisterPruned,
+    #[error(
+        "the ids of format 2 did not come in time, from former shard {former} or from shard {home}"
+    )]
+    RegisterUnread { former: String, home: ShardId },
     #[error("the idempotency key is dated {} s ahead of the network", .ahead_ms / 1_000)]
     KeyPremature { ahead_ms: u64 },
     #[error("the gateway's {0}")]

@@ -49,7 +49,7 @@ pub async fn judge(
     if own.is_some_and(|own| call.is_old(own)) {
         return call.of_old_key(it).await;
     }
-    let found = call.in_time(register.find(names)).await?;
+    let found = call.filings(names).await?;
     // The register may have gone by a far later block than any that the gateway had seen.
     if own.is_some_and(|own| call.is_old(own)) {
         return call.of_old_key(it).await;
@@ -109,7 +109,7 @@ pub async fn answer(
         Some(Verdict { transfer: Some(transfer), .. }) if !register.is_closed() => {
             let kind = usize::from(transfer.purpose.as_return().is_some());
             let it = Sending { names: &question.names[kind..=kind], ..it };
-            let found = call.in_time(register.find(it.names)).await?;
+            let found = call.filings(it.names).await?;
             match call.in_time(call.file(question, it, found, Some(&transfer))).await? {
                 Filed::All { filings, .. } => call.report(filings[0]).await?,
                 Filed::None => return Ok(None),
@@ -117,7 +117,7 @@ pub async fn answer(
             }
         }
         _ => {
-            let Found { filings, is_closed } = call.in_time(register.find(it.names)).await?;
+            let Found { filings, is_closed } = call.filings(it.names).await?;
             match filings.into_iter().flatten().find(|found| it.names.len() == 1 || found.id == own)
             {
                 Some(filing) => call.report(filing).await?,
@@ -139,13 +139,29 @@ pub async fn of_name(
     if register.is_over_at(time_ms) {
         return Ok(None);
     }
-    match call.in_time(register.find(std::slice::from_ref(name))).await?.filings[0] {
+    match call.filings(std::slice::from_ref(name)).await?.filings[0] {
         Some(filing) => call.report(filing).await.map(Some),
         None => Ok(None),
     }
 }
 
 impl Call<'_> {
+    /// What the register has under these names. Its pages stay on the shard that decided them, so a silence may be any home's.
+    async fn filings(&self, names: &[Name]) -> Result<Found, Refusal> {
+        let found = self.in_time(self.gateway.register.find(names)).await;
+        let dispatcher = &self.gateway.dispatcher;
+        let former = dispatcher.network().former_homes(dispatcher.cooperative);
+        match found {
+            Err(Refusal::Client(tallyport_client::Error::Unavailable(home)))
+                if !former.is_empty() =>
+            {
+                let former = Vec::from_iter(former.iter().map(ToString::to_string)).join(" or ");
+                Err(Refusal::RegisterUnread { former, home })
+            }
+            found => found,
+        }
+    }
+
     /// Whether an id is older than the register's period.
     fn is_old(&self, id: RequestId) -> bool {
         let latest = self.gateway.dispatcher.client.latest(self.gateway.shard());
