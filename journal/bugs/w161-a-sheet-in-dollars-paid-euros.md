@@ -11,7 +11,7 @@ They split the text in two different ways, and none looked at a heading or a row
 
 **Fix.** [One rule judges every cell that is not read](../decisions/every-unread-cell.md), in the one pass that splits the rows.
 
-**Cost.** A few innocent sheets now need `--ignore-column`, such as one with `CAD technician` or `TOP` in a further column. A title with the network's own sign must be saved as UTF-8.
+**Cost.** A few innocent sheets now need `--ignore-column`, such as one with `CAD technician` in a further column. A title with the network's own sign must be saved as UTF-8.
 
 **Tests.** `any_unread_cell_that_names_another_currency_refuses_the_file`, `one_cell_that_may_mark_a_debit_or_a_currency_refuses_the_file_until_its_column_is_named` and `what_cannot_be_decoded_refuses_the_file_if_it_could_be_a_sign` fail without the fix.
 `titles_names_addresses_and_the_networks_own_currency_need_no_flag` guards the other side.

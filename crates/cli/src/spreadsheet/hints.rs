@@ -1,8 +1,8 @@
 //! What free text may say of the amounts: that they are in some currency, or that they are debits.
 //!
-//! A hint is *sure* if it can hardly be anything else, as `£`, `USD`, `dollars` and `debit` are. It then counts
-//! wherever it stands. Others are also ordinary words or names, as `RON`, `Ft`, `Rand` and `Dr` are. Those count
-//! only as a whole *phrase*: all that stands between punctuation, figures and words such as `in`.
+//! A hint is *sure* if it can hardly be anything else, as `£`, `USD`, `dollars`, `in Ft` and `debit` are. Others are also
+//! ordinary words or names, as `RON`, `Ft`, `Rand` and `Dr` are. Most of those are found only as a whole *phrase*: all
+//! that stands between punctuation, figures and words such as `in`.
 
 use std::{collections::HashMap, sync::LazyLock};
 
@@ -11,26 +11,29 @@ use iso_currency::Currency;
 use super::currency;
 
 /// Codes that are also words or names.
-const WORDS: &str = "ALL AMD BAM BOB BOV CHE COP COU CUP DOP ERN GEL ILS KES LAK MAD MOP MUR NAD NIO PAB PEN RON \
+const WORDS: &str = "ALL AMD BAM BOB BOV CHE COP COU CUP DOP ERN GEL ILS KES LAK MAD MOP MUR NAD NIO PAB PEN PHP RON \
                      RUB SAR SOS TOP TRY VED VES YER";
 
-const DEBITS: &str = "debit debits dbit débit débito debet addebito lastschrift deduction deductions deduct abzug \
+const DEBITS: &str = "debit dbit débit débito debet addebito lastschrift deduction deduct abzug \
                       retenue chargeback clawback";
 
 /// What comes before a currency.
 const ANNOUNCERS: &str = "in en currency";
 
-/// The codes that each sign can stand for.
+/// The codes that each sign, in lower case, can stand for.
 static SIGNS: LazyLock<HashMap<String, Vec<&str>>> = LazyLock::new(|| {
     let mut signs = HashMap::<_, Vec<_>>::new();
     for (sign, codes) in currency::signs() {
-        signs.entry(sign.trim_end_matches('.').to_owned()).or_default().extend(codes.split(','));
+        signs
+            .entry(sign.trim_end_matches('.').to_lowercase())
+            .or_default()
+            .extend(codes.split(','));
     }
     // Its signs in letters are too like initials and postcodes.
     for it in
         currencies().filter(|it| !it.symbol().symbol.contains(|it: char| it.is_ascii_alphabetic()))
     {
-        signs.entry(it.symbol().symbol).or_default().push(it.code());
+        signs.entry(it.symbol().symbol.to_lowercase()).or_default().push(it.code());
     }
     signs
 });
@@ -66,19 +69,43 @@ pub enum Meaning {
     Undecoded,
 }
 
+/// Where a word stands.
+#[derive(Clone, Copy)]
+struct Place {
+    is_phrase: bool,
+    /// It follows a word such as `in`.
+    is_announced: bool,
+    is_in_brackets: bool,
+    /// Whether the text has lower case, and whether it has figures with decimals.
+    is_in_prose: bool,
+    is_beside_money: bool,
+}
+
 /// Every hint in a text.
-pub fn hints(text: &str) -> Vec<Hint> {
-    let (mut hints, is_prose) = (Vec::new(), text.contains(char::is_lowercase));
+pub fn hints(whole: &str) -> Vec<Hint> {
+    let (mut hints, text) = (Vec::new(), without_decimals(whole));
+    let (is_in_prose, is_beside_money) = (text.contains(char::is_lowercase), text != whole);
     let is_inside =
         |it: char| it.is_alphanumeric() || is_sign(it) || " \u{a0}.\u{fffd}".contains(it);
-    let text = without_decimals(text);
-    for piece in text.split(|it| !is_inside(it)) {
-        let words = Vec::from_iter(piece.split_whitespace().map(|it| it.trim_matches('.')));
+    for piece in text.split_inclusive(|it| !is_inside(it)) {
+        let words = piece.trim_end_matches(|it| !is_inside(it)).split_whitespace();
+        let words = Vec::from_iter(words.map(|it| it.trim_matches('.')));
+        let is_in_brackets = words.len() == 1 && piece.ends_with([')', ']']);
         let is_break =
             |it: &&str| !it.contains(|it: char| !it.is_numeric()) || is_among(ANNOUNCERS, it);
+        let mut at = 0;
         for phrase in words.split(is_break) {
-            let of_word = |&word| of_word(word, phrase.len() == 1, is_prose);
-            hints.extend(phrase.iter().filter_map(of_word).chain(of_name(phrase)));
+            for word in phrase {
+                let is_announced = at > 0 && is_among(ANNOUNCERS, words[at - 1]);
+                let is_phrase = phrase.len() == 1;
+                hints.extend(of_word(
+                    word,
+                    Place { is_phrase, is_announced, is_in_brackets, is_in_prose, is_beside_money },
+                ));
+                at += 1;
+            }
+            hints.extend(of_name(phrase));
+            at += 1;
         }
     }
     hints
@@ -97,28 +124,40 @@ fn without_decimals(text: &str) -> String {
     kept + rest
 }
 
-fn of_word(word: &str, is_phrase: bool, is_prose: bool) -> Option<Hint> {
+fn of_word(word: &str, place: Place) -> Option<Hint> {
     let hint =
         |text: &str, meaning, is_sure| Some(Hint { text: text.to_owned(), meaning, is_sure });
-    let bare = word.trim_matches(char::is_numeric);
+    let (bare, lower) = (word.trim_matches(char::is_numeric), word.to_lowercase());
+    // So placed, even `R` and `all` may be currencies.
+    let is_set_off = place.is_phrase && (place.is_announced || place.is_in_brackets);
+    let is_priced = place.is_phrase && place.is_beside_money;
     if let Some(sign) = word.matches(is_sign).next() {
-        let codes = SIGNS.get(bare).or(SIGNS.get(sign)).cloned().unwrap_or_default();
-        hint(bare, Meaning::Currency(codes), true)
+        let codes = SIGNS.get(&bare.to_lowercase()).or(SIGNS.get(sign));
+        hint(bare, Meaning::Currency(codes.cloned().unwrap_or_default()), true)
     } else if word.contains(char::REPLACEMENT_CHARACTER) {
-        let longest = if is_phrase { 3 } else { 1 };
+        let longest = if place.is_phrase { 3 } else { 1 };
         hint(word, Meaning::Undecoded, false).filter(|_| bare.chars().count() <= longest)
-    } else if let Some(named) = currency::of_code(word) {
-        let (is_sure, code) = (!is_among(WORDS, word), named.code());
-        let is_meant = (word == code && is_prose)
-            || (is_phrase && (word == code || word == code.to_lowercase()));
+    } else if let Some(code) = currency::of_code(word).map(|it| it.code()) {
+        let is_code = !is_among(WORDS, word);
+        let is_sure = (word == code && (is_code || place.is_announced || is_priced))
+            || (word == lower && is_code);
+        let is_meant = is_set_off
+            || (word == code && place.is_in_prose)
+            || (place.is_phrase && (word == code || is_code));
         hint(word, Meaning::Currency(vec![code]), is_sure).filter(|_| is_sure || is_meant)
-    } else if is_among(DEBITS, word) || (is_phrase && word.eq_ignore_ascii_case("dr")) {
+    } else if let Some(codes) = SIGNS.get(&lower) {
+        let is_usual =
+            word.len() > 1 && currency::signs().any(|it| it.0.trim_end_matches('.') == word);
+        let is_sure = !word.is_ascii() || (is_usual && (place.is_announced || is_priced));
+        let is_meant = is_set_off || (is_usual && place.is_phrase);
+        hint(word, Meaning::Currency(codes.clone()), is_sure).filter(|_| is_sure || is_meant)
+    } else if is_among(DEBITS, &lower)
+        || (place.is_phrase && is_among("dr debits deductions", word))
+    {
         hint(word, Meaning::Debit, word.len() > 2)
-    } else if let Some(codes) = SIGNS.get(word).filter(|_| is_phrase && word.len() > 1) {
-        hint(word, Meaning::Currency(codes.clone()), false)
     } else {
-        let named = UNITS.get(word.strip_suffix(['s', 'S'])?.to_lowercase().as_str())?;
-        hint(word, Meaning::Currency(named.iter().map(Currency::code).collect()), true)
+        let codes = UNITS.get(lower.strip_suffix('s')?)?.iter().map(Currency::code);
+        hint(word, Meaning::Currency(codes.collect()), word == lower || place.is_announced)
     }
 }
 

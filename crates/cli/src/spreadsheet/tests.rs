@@ -320,8 +320,7 @@ fn a_currency_or_a_direction_counts_under_any_name_and_in_a_title() {
         ("", "Währung", ["HUF", "HUF"], false),
         ("", "Curr.", ["€", "£"], false),
         ("", "Devise", ["EUR", ""], true),
-        ("", "Team", ["Top", "Sales"], true),
-        ("", "Team", ["TOP", "Sales"], false),
+        ("", "Team", ["TOP", "Sales"], true),
         ("", "Grade", ["R", "Q"], false),
         ("", "CdtDbtInd", ["CRDT", "DBIT"], false),
         ("", "Title", ["Dr", ""], false),
@@ -494,7 +493,7 @@ fn with_column(name: &str, [first, second]: [&str; 2]) -> String {
 #[test]
 fn any_unread_cell_that_names_another_currency_refuses_the_file() {
     let texts = "USD|usd|$|£|US$|Total: $30.00|USD30.00|30,00USD|Payroll-USD|PAYROLL USD|pay_usd|Wages in VED|HRK|\
-                 US Dollar|U.S. dollar|Swiss franc|paid in pounds|(in $)|Salarii RON|RM30.00|30 zł|₣|Wages in USD\nMay";
+                 US Dollar|U.S. dollar|Swiss franc|paid in pounds|(in $)|Salarii in RON|Wynagrodzenia w zł|Wages in zł for May|WAGES IN KES FOR MAY|RM30.00|30 zł|₣|Wages in USD\nMay";
     for text in texts.split('|') {
         let cell = format!("\"{text}\"");
         let plain = with_column("Kind", ["Wages", "Wages"]);
@@ -508,6 +507,11 @@ fn any_unread_cell_that_names_another_currency_refuses_the_file() {
             let read = in_euros(&sheet);
             assert!(read.is_err_and(|it| it.contains("is not the network's currency")), "{sheet}");
         }
+    }
+    for title in
+        ["Salarii RON", "Wages in Ksh", "Salarii in Lei", "Wages (Kr)", "Wages (R)", "Wages Pounds"]
+    {
+        assert!(in_euros(format!("{title}\naccount,balance\n0:1,10\n")).is_err(), "{title}");
     }
     for total in ["Total,$10.00,", "Total USD,10,", "Total,10,USD"] {
         assert!(
@@ -528,6 +532,9 @@ fn one_cell_that_may_mark_a_debit_or_a_currency_refuses_the_file_until_its_colum
         ("Paid in", ["EUR", "Zloty"]),
         ("Unit name", ["eur", "usd"]),
         ("Unit name", ["EUR", "RON"]),
+        ("Unit name", ["KES", "KES"]),
+        ("Unit", ["Euro", "Dollar"]),
+        ("Payee Dr/Cr", ["Cr", "Dr"]),
     ] {
         let sheet = with_column(name, cells);
         assert!(in_euros(&sheet).is_err_and(|it| it.contains("--ignore-column")), "{sheet}");
@@ -540,6 +547,7 @@ fn one_cell_that_may_mark_a_debit_or_a_currency_refuses_the_file_until_its_colum
 fn titles_names_addresses_and_the_networks_own_currency_need_no_flag() {
     for title in [
         "ALL STAFF",
+        "Wages - all",
         "Sterling Engineering Ltd",
         "Wages after deductions",
         "Total: €10.00",
@@ -550,7 +558,11 @@ fn titles_names_addresses_and_the_networks_own_currency_need_no_flag() {
         assert_eq!(in_euros(&sheet).err(), None);
     }
     for (name, cells) in [
-        ("First name", ["BOB", "RON"]),
+        ("First name", ["BOB", "Ann"]),
+        ("Name", ["Aud Hansen", "Tom Pounds"]),
+        ("Cognome", ["Leone", "Rossi"]),
+        ("Contact", ["bob@example.com", "12 Rue des Francs Bourgeois; Roma (RM)"]),
+        ("Remark", ["PHP developer", "after deductions"]),
         ("Payee", ["\"Rand, Ayn\"", "Dr"]),
         ("Nom", ["BOB SMITH", "Dr Ann Sterling"]),
         ("Nom", ["\"Marks, Bob\"", "Mark"]),
@@ -571,16 +583,15 @@ fn titles_names_addresses_and_the_networks_own_currency_need_no_flag() {
 #[test]
 fn what_cannot_be_decoded_refuses_the_file_if_it_could_be_a_sign() {
     let saved = |text: &str| encoding_rs::WINDOWS_1252.encode(text).0.into_owned();
-    for sheet in [
-        format!("Wages in £\n{CLEAN}"),
-        format!("Total £1250\n{CLEAN}"),
-        with_column("Devise", ["€", "£"]),
-        with_column("", ["€", "£"]),
-    ] {
+    for sheet in [format!("Wages in £\n{CLEAN}"), format!("Total £1250\n{CLEAN}")] {
         assert!(
             in_euros(saved(&sheet)).is_err_and(|it| it.contains("may be a currency's sign")),
             "{sheet}"
         );
+    }
+    for name in ["Devise", ""] {
+        let read = in_euros(saved(&with_column(name, ["€", "£"])));
+        assert!(read.is_err_and(|it| it.contains("may be currencies")), "{name}");
     }
     assert_eq!(
         in_euros(saved(&format!("Löhne für März\n{}", with_column("Ort", ["Köln", "Århus"]))))

@@ -1,8 +1,9 @@
 //! The cells that are not read: titles, rows of totals, and further columns with their headings.
 //!
 //! One [hint](super::hints) in any of them refuses the file, if it cannot mean the network's currency, or marks a
-//! line as a debit. No list has every language's words, so a further column is also refused for its form: if it
-//! has other text beside currencies, or mostly short marks.
+//! line as a debit. In a row's cell it must be sure, since somebody may be called `Rand`. No list has every language's
+//! words, so a further column is also refused for its form: if it has other text beside currencies, or mostly short
+//! marks and doubtful hints.
 
 use std::collections::BTreeMap;
 
@@ -13,10 +14,6 @@ use super::{
     heading::{Heading, letters},
     hints::{Hint, Meaning, hints},
 };
-
-/// A column that has one of these in its heading has names, which may happen to be `RON`, `Rand` or `Dr`.
-const NAMES: [&str; 8] =
-    ["name", "payee", "employee", "beneficiary", "holder", "address", "street", "city"];
 
 const IN_A_COLUMN: &str = "Nothing is converted, and every amount counts the same way. If the column says nothing of the \
                            amounts, remove it, or give --ignore-column with its heading. Otherwise keep only the credits \
@@ -35,6 +32,7 @@ pub struct Unread<'a> {
 
 #[derive(Default)]
 struct Column {
+    /// In such a column short words are no marks.
     has_names: bool,
     /// How many of its cells are nothing but a currency, how many are short marks, and how many are other text.
     currencies: u64,
@@ -61,7 +59,7 @@ impl<'a> Unread<'a> {
             if !is_vouched && !heading.roles.contains_key(&place) {
                 let at = format!("in the heading {}", shown(name));
                 judge.of_all_rows(heading.lines.0, name, &at, IN_A_COLUMN);
-                let has_names = NAMES.iter().any(|it| letters(name).contains(it));
+                let has_names = letters(name).contains("name");
                 columns.insert(place, Column { has_names, ..Column::default() });
             }
         }
@@ -86,20 +84,32 @@ impl<'a> Unread<'a> {
 
     pub fn row(&mut self, line: u64, cells: &[Cell]) {
         self.rows += 1;
-        for (&place, column) in self.columns.range_mut(..cells.len()) {
+        'cells: for (&place, column) in self.columns.range_mut(..cells.len()) {
             let text = &*cells[place].text;
-            let hints = hints(text).into_iter().filter(|it| it.is_sure || !column.has_names);
-            let mut is_currency = false;
-            for hint in hints {
-                is_currency |= matches!(hint.meaning, Meaning::Currency(_))
-                    && hint.text == text.trim_matches('.');
-                let at = || format!("under {}", shown(&self.heading.names[place]));
-                self.judge.weigh(line, hint, at, IN_A_COLUMN);
+            let (mut is_currency, mut is_mark) = (false, is_mark(text) && !column.has_names);
+            for hint in hints(text) {
+                let is_whole = letters(&hint.text) == letters(text);
+                match (&hint.meaning, self.judge.code) {
+                    (meaning, _) if hint.is_sure => {
+                        is_currency |= matches!(meaning, Meaning::Currency(_))
+                            && hint.text == text.trim_matches('.');
+                        let at = || format!("under {}", shown(&self.heading.names[place]));
+                        self.judge.weigh(line, hint, at, IN_A_COLUMN);
+                    }
+                    (Meaning::Currency(codes), Some(code)) if codes.contains(&code) => {
+                        // It is no odd cell among currencies, and makes no column one of currencies.
+                        if is_whole {
+                            continue 'cells;
+                        }
+                    }
+                    (Meaning::Undecoded, _) if column.has_names => {}
+                    _ => is_mark |= is_whole,
+                }
             }
             if is_currency {
                 column.currencies += 1;
             } else if !text.is_empty() {
-                *if is_mark(text) { &mut column.marks } else { &mut column.texts } += 1;
+                *if is_mark { &mut column.marks } else { &mut column.texts } += 1;
                 column.odd.get_or_insert_with(|| (line, text.to_owned()));
             }
         }
@@ -113,7 +123,7 @@ impl<'a> Unread<'a> {
     pub fn finish(self) -> Faults {
         let Judge { mut faults, code, .. } = self.judge;
         let top = self.heading.lines.0;
-        for (place, Column { has_names, currencies, marks, texts, odd }) in self.columns {
+        for (place, Column { currencies, marks, texts, odd, .. }) in self.columns {
             let name = &self.heading.names[place];
             let mut refuse = |line, text: &str, cause: &str| {
                 faults.add(line, Fault::of(text, cause, IN_A_COLUMN))
@@ -133,7 +143,7 @@ impl<'a> Unread<'a> {
                         "gives only some lines a currency, and the network has named none",
                     );
                 }
-                _ if marks > texts && !has_names => {
+                _ if marks > texts => {
                     refuse(
                         top,
                         name,
