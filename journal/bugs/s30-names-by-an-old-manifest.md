@@ -13,3 +13,6 @@
 **Test.** `old_folders::no_names_leave_after_an_opt_out_that_the_folder_has_not_heard_of` failed before.
 
 **Cost.** Two round trips for each command. A payment that is made during an outage of every shard that was asked has no names.
+
+**What the first fix missed.** It took any shard's quorum as proof that the manifest was current. An independent test, by a language model, cut a near shard off before the opt-out, and names went out in 3 of 3 payments.
+The payer's home must now confirm the manifest, which costs a payment with names two more round trips. `names_are_not_sealed_on_the_word_of_another_shard_than_the_payers` fails without that.

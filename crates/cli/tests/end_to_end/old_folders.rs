@@ -9,7 +9,7 @@ use tallyport_protocol::{REPLICAS, SecretKey, ShardId};
 use crate::{
     amendments::{all_vote_in_epoch, party},
     gateway::caller::{Caller, Process},
-    harness::{ONE_SHARD, PAY_DAY, Scratch, eventually},
+    harness::{ONE_SHARD, PAY_DAY, Scratch, TWO_SHARDS, eventually},
 };
 
 /// Copies what commands need of one folder to a new one.
@@ -165,4 +165,17 @@ fn a_refused_shard_leaves_no_date_behind() {
     let refused = scratch.command_with_clock(&twice, "+30d").output().unwrap();
     assert_eq!(refused.status.code(), Some(2));
     scratch.json(&format!("amend add-shard {}", flags.join(" ")), 0);
+}
+
+#[test]
+fn names_are_not_sealed_on_the_word_of_another_shard_than_the_payers() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{TWO_SHARDS} --no-gateways"));
+    for cooperative in [0, 2] {
+        scratch.run(&format!("amend names {cooperative} --timeout 100")).exits(0);
+    }
+    ShardId(0).replicas().for_each(|id| scratch.replicas().kill(id).unwrap());
+    let pay = "transfer --from 0:1=1.00 --to 2:1=1.00 --payer-name Ann --timeout 4";
+    let ran = scratch.run(pay).exits(3);
+    assert!(ran.stderr.contains("the names are left out, since too few"), "{ran:#?}");
 }

@@ -7,8 +7,8 @@ use clap::ValueEnum;
 use tallyport_client::{Client, Error, IdempotencyKey, Key, Sought, UndatedKey, unix_ms};
 use tallyport_gateway::PartyNames;
 use tallyport_protocol::{
-    AccountChange, AccountId, Action, Decimal, Exponent, Leg, Network, Receipt, RequestKey,
-    RequestName, Signature, SignedRequest, Transfer,
+    AccountChange, AccountId, Action, CooperativeId, Decimal, Exponent, Leg, Network, Receipt,
+    RequestKey, RequestName, Signature, SignedRequest, Transfer,
 };
 use tokio::time::{sleep, timeout};
 
@@ -161,10 +161,16 @@ pub struct Extras {
     pub consent: Option<Signature>,
 }
 
-/// A key for names may have been replaced, or given up, in any amendment. So they go only with a manifest that is current.
-fn seal(session: &Session, names: &PartyNames, transfer: &mut Transfer) -> Result<()> {
+/// A key for names may have been replaced, or given up, in any amendment. So they go only with a manifest that
+/// the payer's home has confirmed. Another shard may be cut off, and lag.
+async fn seal(
+    session: &Session,
+    payer: CooperativeId,
+    names: &PartyNames,
+    transfer: &mut Transfer,
+) -> Result<()> {
     names.check(transfer).map_err(|why| anyhow!(why))?;
-    if !session.is_current()? {
+    if !session.is_current_at_home(payer).await {
         warn("the names are left out, since too few replicas answer to show who may read them");
         return Ok(());
     }
@@ -304,7 +310,7 @@ pub async fn sign_and_send(
     let ending = Ending::for_request(ending)?;
     let (session, submitter) = (&ending.session, accounts[0].cooperative);
     if let (Some(names), Action::Transfer(transfer)) = (&names, &mut action) {
-        seal(session, names, transfer)?;
+        seal(session, submitter, names, transfer).await?;
     }
     let client = session.connect_for(accounts)?;
     let mut signed = match key {

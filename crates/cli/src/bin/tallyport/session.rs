@@ -16,7 +16,8 @@ use futures::{
     FutureExt,
     future::{select_ok, try_join_all},
 };
-use tallyport::folder::NetworkFolder;
+
+use tallyport::folder::{NetworkFolder, news};
 use tallyport_client::{Client, Config, Credentials, Error, WrongClock, format_mark};
 use tallyport_protocol::{AccountId, CooperativeId, LiveNetwork, SecretKey, ShardId};
 use tokio::time::{sleep, timeout};
@@ -104,6 +105,21 @@ impl Session {
     /// Whether the manifest is known to have every amendment. If it is not, the replicas get a second and longer chance.
     pub fn is_current(&self) -> Result<bool> {
         Ok(self.has_heard_quorum || self.folder.follow_within(self.patience() / 2)?.is_current)
+    }
+
+    /// Whether it is known to have every amendment that a cooperative's home has executed.
+    pub async fn is_current_at_home(&self, cooperative: CooperativeId) -> bool {
+        let asking = async {
+            while let Some(home) = self.network().shard_of(cooperative)
+                && news::ask_shard(self.network(), home).await.is_current
+            {
+                if self.network().shard_of(cooperative) == Some(home) {
+                    return true;
+                }
+            }
+            false
+        };
+        timeout(self.patience(), asking).await == Ok(true)
     }
 
     /// How long to wait for something that the command can go on without, so that the rest has time too.
