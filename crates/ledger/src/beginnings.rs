@@ -70,14 +70,15 @@ impl Execution<'_> {
             && before.epoch() < network.epoch()
         {
             let [known, all] = [before, network].map(|it| it.manifest().cooperatives.len() as u32);
-            for id in (known..all).map(CooperativeId) {
+            // The first block after a resume skips epochs. The others have told their dates for the earliest admission.
+            for id in (known..all).rev().map(CooperativeId) {
                 let home = network.shard_of(id).expect("it has been admitted");
                 let was_empty = !before.has_shard(home) || before.residents(home).is_empty();
                 if home == shard {
                     own.newcomers.insert(id);
                 }
                 if was_empty && home == shard {
-                    (own.floor_ms, own.floor_epoch) = (u64::MAX, network.epoch());
+                    (own.floor_ms, own.floor_epoch) = (u64::MAX, network.stays(id)[0].epoch);
                     own.is_launching = true;
                 } else if was_empty {
                     own.untold.insert(home);

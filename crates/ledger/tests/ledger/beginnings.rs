@@ -1,10 +1,15 @@
 //! Where the booked date of a new network, shard or cooperative begins. Format 3 is shown beside format 4, where it differs.
 
-use tallyport_protocol::ShardId;
+use std::array;
 
-use crate::harness::{
-    START_MS, World,
-    council::{LIMITS, chartered_in, with_charter},
+use tallyport_protocol::{Change, REPLICAS, ShardId};
+
+use crate::{
+    amendments::key,
+    harness::{
+        START_MS, World,
+        council::{LIMITS, chartered_in, with_charter},
+    },
 };
 
 const DAY_MS: u64 = 86_400_000;
@@ -151,4 +156,17 @@ fn a_cooperative_moves_to_an_added_shard_at_once_and_brings_its_date() {
     world.copy(1, 3).play("settle").finish_move(1);
     world.play("send a 1:0=1 -> 1:1=1 \n expect a committed");
     assert_eq!(world.booked_ms(3), START_MS + 5 * DAY_MS);
+}
+
+#[test]
+fn newcomers_on_a_shard_that_resumes_from_before_their_admission_are_served() {
+    let (mut world, lost) = (chartered_in(4), ShardId(3));
+    world.add_shard(0).admit_to(OLD, 3).admit_to(OLD, 3).amend(OLD, Change::Halt { shard: lost });
+    let keys: [_; REPLICAS] = array::from_fn(|index| key(700 + index as u64));
+    let public = keys.each_ref().map(|it| it.public());
+    world.amend(OLD, Change::resume(world.ledgers[3].header(), public));
+    world.keys.replicas[3 * REPLICAS..].clone_from_slice(&keys);
+    world.restart(lost);
+    world.play("block 3 \n block 0 1 2 \n deliver 2>3 \n block 3");
+    assert!(world.serves_the_newcomer());
 }
