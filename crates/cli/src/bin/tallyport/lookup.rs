@@ -3,7 +3,7 @@
 //! Only its submitter and the auditor may look a request up. Any other cooperative is told so at once, and is
 //! shown its own entries of that transfer.
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use futures::FutureExt;
 use tallyport_client::{Client, Error, Sought, UndatedKey};
 use tallyport_protocol::{AccountId, CooperativeId, Entry, RequestKey, RequestName};
@@ -11,7 +11,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::{
     answer::{Answer, Verdict, warn},
-    ending::Ending,
+    ending::{Doubt, Ending},
     outcome,
     question::{Body, Question},
     request::{AgainArgs, choice, on_file},
@@ -31,23 +31,30 @@ pub async fn run(AgainArgs { name, body, ending }: AgainArgs) -> Result<Answer> 
         Sought::Either(name, key) => (Some(name), key),
         Sought::Key(key) => (None, key),
     };
+    ensure!(
+        body.is_none(),
+        "--body goes with a request's id, and an undated key has only one body"
+    );
     let own = asker(session, None)?;
     let client = session.connect_to_read(AccountId { cooperative: own, member: 0 })?;
+    // An id that is found needs no more of its shard, which may be making no blocks.
+    if let Some(name) = id {
+        let is_id = match name.is_alias() {
+            true => resolve(session, &client, own, name).await?.is_some(),
+            false => matches!(
+                session.deadline.unless_passed(client.find(name.key(own))).await,
+                Some(Ok(Some(_)))
+            ),
+        };
+        if is_id {
+            return by_name(&ending, name, body, Some(&key)).await;
+        }
+    }
     let Some(holder) = session.deadline.unless_passed(client.holder_of(own, &key)).await else {
-        return Ok(undated::not_found(&key));
+        return Ok(undated::unknown(session, &key, Doubt::Timeout));
     };
     match (holder?, id) {
-        (Some(holder), None) => undated::look_up(&ending, &client, &key, holder).await,
-        (Some(holder), Some(name)) => {
-            let is_id = match name.is_alias() {
-                true => resolve(session, &client, own, name).await?.is_some(),
-                false => matches!(client.find(name.key(own)).await, Ok(Some(_))),
-            };
-            match is_id {
-                true => by_name(&ending, name, body, Some(&key)).await,
-                false => undated::look_up(&ending, &client, &key, holder).await,
-            }
-        }
+        (Some(holder), _) => undated::look_up(&ending, &client, &key, holder).await,
         (None, Some(name)) => by_name(&ending, name, body, Some(&key)).await,
         (None, None) => Ok(undated::not_found(&key)),
     }

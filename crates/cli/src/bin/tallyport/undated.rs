@@ -98,7 +98,7 @@ fn report(ending: &Ending, key: &UndatedKey, standing: Standing) -> Result<Answe
 }
 
 /// It names no attempt, since the one that pays may be another.
-fn unknown(session: &Session, key: &UndatedKey, doubt: Doubt) -> Answer {
+pub fn unknown(session: &Session, key: &UndatedKey, doubt: Doubt) -> Answer {
     let (name, why) = doubt.describe(session.timeout);
     let json = match &doubt {
         Doubt::InFlight(shards) => json!({ "outcome": "in_flight", "in_flight_to": shards }),

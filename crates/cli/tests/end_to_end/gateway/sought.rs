@@ -6,7 +6,7 @@ use serde_json::json;
 use tallyport_protocol::Network;
 
 use super::{caller::Caller, keys::uuid};
-use crate::harness::{Ran, Scratch};
+use crate::harness::{ONE_SHARD, Ran, Scratch, replica};
 
 #[test]
 fn an_undated_key_is_never_called_too_late_as_an_id() {
@@ -68,4 +68,17 @@ fn a_switch_under_slow_clocks_does_not_make_a_payrolls_key_too_late() {
     drop(dev);
     let _dev = scratch.dev("--no-gateways");
     assert_eq!(scratch.json(&lookup, 3)["doubt"], "payroll");
+}
+
+#[test]
+fn an_id_that_could_be_a_key_is_found_while_its_shard_makes_no_blocks() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let paid = scratch.json("transfer --from 1:1=1.00 --to 2:1=1.00 --key rent-01", 0);
+    scratch.run("lookup rent-01 --as 1 --body 0000000000000000").exits(3).says("--body goes with");
+    ["0-0", "0-1", "0-2"].map(replica).iter().for_each(|&id| scratch.replicas().pause(id).unwrap());
+    scratch.shell("rm -r tallyport-dev/client").exits(0);
+    let bare = paid["id"].as_str().unwrap().replace('-', "");
+    assert_eq!(scratch.json(&format!("lookup {bare} --as 1"), 0)["id"], paid["id"]);
+    assert_eq!(scratch.json("lookup rent-01 --as 1 --timeout 2", 3)["doubt"], "timeout");
 }
