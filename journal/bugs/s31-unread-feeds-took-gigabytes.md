@@ -20,3 +20,5 @@
 A CSV file took 0.58, 0.62 and 0.70 s before, and 0.79, 0.79 and 0.77 s after. That was not traced: the file has only 14 steps, and the later build had other changes too.
 
 **Test.** `clients/python/tests/test_slow_readers.py`, for feeds and CSV. The charge of XML has no test: four statements at a time were its bound already.
+
+**What the fix broke.** Eight downloads at once could take all of the room, so an occasional page of JSON got a 429. They now leave a quarter, which `downloads_leave_room_for_a_page` shows.

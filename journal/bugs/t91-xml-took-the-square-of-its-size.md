@@ -13,3 +13,5 @@
 **Cost.** None. A second parent of the same name now loses such elements too, and is still refused for whatever else it has.
 
 **Test.** `a_million_elements_are_passed_over_in_one_pass`. It asserts no time, but the square of a million outlasts the test runner's limit.
+
+**What the first fix missed.** A second independent test found another square, in the XML parser: one element with 15,000 `xmlns:` declarations took 300 ms, and 40 such messages held the neighbours for 10 s. An element may now declare 64, which is counted before the parse. `only_well_formed_xml_is_read` has the case. The parse still runs on a paying thread, so a further square would do the same harm.

@@ -87,11 +87,11 @@ impl Backlog {
         take(wanted).or_else(|| take(few)).expect("what is short always fits")
     }
 
-    /// Room for this many entries, once those who asked earlier have had theirs.
+    /// Room for this many entries, once those who asked earlier have had theirs. A quarter is left for other answers.
     pub async fn await_entries(&self, count: u64) -> Arc<Charge> {
         let _first = self.0.queue.lock().await;
         loop {
-            match self.charge(count as usize * ENTRY_BYTES, BACKLOG_BYTES) {
+            match self.charge(count as usize * ENTRY_BYTES, BACKLOG_BYTES / 4 * 3) {
                 Ok(charge) => return charge,
                 Err(_) => sleep(ROOM_PAUSE).await,
             }
@@ -326,5 +326,13 @@ mod tests {
 
         drop((slice, outcomes));
         assert_eq!(send(&backlog, true, long.into()).status(), 200);
+    }
+
+    #[tokio::test]
+    async fn downloads_leave_room_for_a_page() {
+        let backlog = Backlog::default();
+        let step = || futures::FutureExt::now_or_never(backlog.await_entries(8_192));
+        let downloads = Vec::from_iter(std::iter::from_fn(step));
+        assert!(downloads.len() > 1 && backlog.charge(1 << 20, BACKLOG_BYTES).is_ok());
     }
 }

@@ -19,6 +19,9 @@ const MAX_ATTRIBUTES: u32 = 8;
 /// The namespaces in scope, summed over the elements that declare any.
 const MAX_BINDINGS: u32 = 16_384;
 
+/// The namespaces that one element declares. The parser takes the square of their number.
+const MAX_DECLARATIONS: usize = 64;
+
 /// A message's namespace is this and its name, such as `pacs.008.001.08`.
 const NAMESPACE: &str = "urn:iso:std:iso:20022:tech:xsd:";
 
@@ -77,6 +80,10 @@ pub struct File {
 /// Reads a `Document`, which may follow an `AppHdr` in envelopes of any names that have nothing else.
 pub fn read(bytes: &[u8]) -> Result<File, Error> {
     let text = str::from_utf8(bytes).or(Err("it is not UTF-8"))?;
+    // No tag has a `<` inside it.
+    if text.split('<').any(|tag| tag.matches("xmlns").nth(MAX_DECLARATIONS).is_some()) {
+        Err(format!("an element declares more than {MAX_DECLARATIONS} namespaces"))?;
+    }
     let options = ParsingOptions {
         attributes_limit: MAX_ATTRIBUTES,
         namespaces_limit: MAX_BINDINGS,
@@ -283,6 +290,11 @@ mod tests {
             assert!(file(head, "", "").is_err(), "{head}");
         }
         assert!(file("", "", "<?xml version='1.0'?>").is_err());
+        for (count, is_read) in [(64, true), (65, false)] {
+            let declared = String::from_iter((0..count).map(|it| format!(" xmlns:p{it}='p'")));
+            let inner = format!("<Document xmlns='{NAMESPACE}m'><A{declared}/></Document>");
+            assert_eq!(read(inner.as_bytes()).is_ok(), is_read);
+        }
         let redeclared = "<A xmlns:p='p' xmlns:q='q'/>".repeat(5_000);
         assert!(file("", &redeclared, "").is_ok());
         let ascii = "<?xml version='1.0' encoding='us-ascii'?><?xml-stylesheet href='a'?>";
