@@ -16,3 +16,5 @@
 
 **What the first fix missed.** It took any shard's quorum as proof that the manifest was current. An independent test, by a language model, cut a near shard off before the opt-out, and names went out in 3 of 3 payments.
 The payer's home must now confirm the manifest, which costs a payment with names two more round trips. `names_are_not_sealed_on_the_word_of_another_shard_than_the_payers` fails without that.
+
+Against far replicas of the last release, asking takes about a second at a round trip of 200 ms, so a `--timeout` of a few seconds can commit a payment without its names, with a warning.

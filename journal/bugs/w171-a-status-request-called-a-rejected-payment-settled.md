@@ -16,3 +16,5 @@ So it was also told a plain rejection where a resend is told that its `UETR` has
 **Cost.** A question with no `OrgnlUETR`, whose time is not that of a request in the ledger, is now `PDNG` where it was `ACSC`. Four assertions of older tests had asked in that way. They now give the `UETR` or the very time. A question makes one more lookup, and up to three more for a `UETR` that its request lacks.
 
 **Test.** `clients/python/tests/test_iso20022_questions.py`, in both formats. All eight cases failed before the fix.
+
+**What is left.** An independent test, by a language model, sent a second payment with the paid one's `TxId` and `UETR`, but another amount and time. It was rejected as `AM05`, yet a question with its time and that `UETR` was `ACSC`: in 17 of 668 questions in format 2, and in format 3 if the second had a fault. The ledger has no record of that second payment, and a question has no amount. Answering `PDNG` to every question whose time is not a recorded one has not been tried.

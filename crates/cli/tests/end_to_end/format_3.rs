@@ -1,4 +1,4 @@
-//! A network of format 3, killed years ago under load and in the middle of a move, opens whole.
+//! A network of format 3, killed years ago under load and in the middle of a move, opens whole and takes the switch to format 4.
 //!
 //! `tests/format-3/make.py` made it, and noted all that its callers were told. Never make it again
 //! with a later binary. Its added shard has fixed ports, so only one test may start it.
@@ -60,7 +60,7 @@ fn assert_whole(scratch: &Scratch, expected: &Value, clock: &str) {
 }
 
 #[test]
-fn a_network_of_format_3_opens_whole_and_finishes_its_move() {
+fn a_network_of_format_3_opens_whole_and_finishes_its_move_after_the_switch() {
     let scratch = Scratch::new();
     let expected = unpack_format(&scratch, 3);
     let clock = clock_after_the_kill(&expected);
@@ -81,6 +81,7 @@ fn a_network_of_format_3_opens_whole_and_finishes_its_move() {
     assert_whole(&scratch, &expected, &clock);
     run("status --timeout 100").exits(0).says("Format 3 is in force");
 
+    run("amend format 4 --timeout 100").exits(0);
     run("amend move 3=0 --timeout 100").exits(0);
     assert_whole(&scratch, &expected, &clock);
     let logs = scratch.shell("grep -rE 'damaged|spoiled|another' tallyport-dev/logs").stdout;

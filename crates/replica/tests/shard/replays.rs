@@ -41,8 +41,8 @@ async fn replay(format: u8, epoch: u32) -> Vec<Vec<u64>> {
     let mut dates = Vec::new();
 
     for shard in network.shards() {
-        let (chain, mut snapshots) = read_shard(&folder, shard).await;
-        assert!(!snapshots.is_empty() || network.addition_of(shard).is_some());
+        let (chain, mut snapshots) =
+            read_shard(&folder, shard, network.addition_of(shard).is_some()).await;
         dates.push(Vec::from_iter(chain.iter().map(|it| it.header.time_ms)));
 
         let mut ledger = Ledger::genesis(network.clone(), shard, None).unwrap();
@@ -65,7 +65,11 @@ async fn replay(format: u8, epoch: u32) -> Vec<Vec<u64>> {
 }
 
 /// The longest chain in a shard's logs, and its replicas' snapshots by their blocks.
-async fn read_shard(folder: &Path, shard: ShardId) -> (Vec<Block>, HashMap<Digest, Vec<u8>>) {
+async fn read_shard(
+    folder: &Path,
+    shard: ShardId,
+    is_added: bool,
+) -> (Vec<Block>, HashMap<Digest, Vec<u8>>) {
     let (mut blocks, mut snapshots) = (HashMap::new(), HashMap::new());
     for replica in shard.replicas() {
         let (data, disk) = (folder.join(format!("replicas/{replica}/data")), MemoryDisk::new());
@@ -78,8 +82,11 @@ async fn read_shard(folder: &Path, shard: ShardId) -> (Vec<Block>, HashMap<Diges
             );
             blocks.insert(block.header.digest(), block);
         }
-        let Ok(snapshot) = fs::read(data.join("snapshot")) else { continue };
-        let mut snapshot = &snapshot[..];
+        // The added shard is too young to have one.
+        if is_added {
+            continue;
+        }
+        let mut snapshot = &fs::read(data.join("snapshot")).unwrap()[..];
         let certified: Certified = decode_first(&mut snapshot).unwrap();
         snapshots.insert(certified.header.digest(), snapshot.to_vec());
     }
