@@ -23,7 +23,7 @@ use crate::{
     Balance, Clock, Config, Decided, Error, Heights, TokioClock,
     answers::Listing,
     clock::Moment,
-    core::{Answer, Core, Submission},
+    core::{Answer, Core, Demand, Submission},
     driver::{Driver, Shared},
     keeping::Keeping,
     pulse::Takings,
@@ -260,13 +260,13 @@ impl Client {
             Action::Transfer(transfer) => Some(transfer.legs()),
             Action::Account(..) => None,
         };
-        let shards = legs
-            .into_iter()
-            .flatten()
-            .filter_map(|leg| self.network.shard_of(leg.account.cooperative));
+        let legs = legs.into_iter().flatten();
+        let shards = legs.clone().filter_map(|leg| self.network.shard_of(leg.account.cooperative));
         if self.shared.has_sure_room()
             || self.shared.with_core(|core, now| {
-                core.has_room(now, submitter, &Vec::from_iter(shards.filter(|&it| it != home)))
+                let abroad = Vec::from_iter(shards.filter(|&it| it != home));
+                let demand = Demand::new(&self.network, submitter, legs, action.weight());
+                core.has_room(now, submitter, &abroad, &demand)
             })
         {
             return Ok(());

@@ -6,7 +6,7 @@
 use std::{mem, time::Duration};
 
 use tallyport_protocol::{
-    CooperativeId, Few, Malformed, Network, RequestKey, ShardId, SignedRequest,
+    CooperativeId, Few, Malformed, Network, RequestKey, ShardId, SignedRequest, Transfer,
 };
 
 use super::{
@@ -17,7 +17,7 @@ use super::{
     proofs::Proofs,
     wait::{Call, Reply, Wait},
     waits::Sender,
-    window::ways,
+    window::Demand,
 };
 use crate::{Error, clock::Moment};
 
@@ -27,7 +27,8 @@ const FRESH_FOR_MS: u64 = 1_000;
 /// A well-formed request, with all that follows from its body. Its caller makes it, outside the core's lock.
 pub(crate) struct Submission {
     signed: SignedRequest,
-    pub(super) abroad: Few<ShardId>,
+    abroad: Few<ShardId>,
+    pub(super) demand: Demand,
     proofs: Proofs,
     reply: Reply,
     /// Whether it has [found room](Core::has_room). Its caller takes a refusal to be of this call alone, so even a repeat waits its turn.
@@ -41,24 +42,32 @@ impl Submission {
         signed.check_complete(network)?;
         let proofs = Proofs::of_request(network, home, signed.request.clone());
         let abroad = proofs.lacking().filter(|&it| it != home).collect();
-        Ok(Self { signed, abroad, proofs, reply, is_admitted: false })
+        let demand = demand(network, &signed);
+        Ok(Self { signed, abroad, demand, proofs, reply, is_admitted: false })
     }
 
     pub(super) fn key(&self) -> RequestKey {
         self.signed.request.key
     }
+}
 
-    pub(super) fn weight(&self) -> u32 {
-        self.signed.frame_weight()
-    }
+fn demand(network: &Network, signed: &SignedRequest) -> Demand {
+    let legs = signed.request.transfer().into_iter().flat_map(Transfer::legs);
+    Demand::new(network, signed.request.key.submitter, legs, signed.frame_weight())
 }
 
 impl Core {
     /// Whether a new request of this cooperative, which visits these other shards, would be taken.
-    pub fn has_room(&mut self, now: Moment, submitter: CooperativeId, abroad: &[ShardId]) -> bool {
+    pub fn has_room(
+        &mut self,
+        now: Moment,
+        submitter: CooperativeId,
+        abroad: &[ShardId],
+        demand: &Demand,
+    ) -> bool {
         let Sender { quota, windows } = self.waits.sender(submitter);
         let backlog = self.backlogs.get_mut(&submitter);
-        quota.has_room(abroad) && !backlog.is_some_and(|it| it.turns_away(now, abroad, windows))
+        quota.has_room(abroad) && !backlog.is_some_and(|it| it.turns_away(now, demand, windows))
     }
 
     /// How many more requests would be taken, whoever's they are and wherever they go.
@@ -74,16 +83,17 @@ impl Core {
     }
 
     pub fn submit(&mut self, now: Moment, now_ms: u64, submission: Submission) {
-        let (key, Submission { signed, abroad, is_admitted, .. }) = (submission.key(), &submission);
+        let (key, Submission { signed, abroad, demand, is_admitted, .. }) =
+            (submission.key(), &submission);
         let backlog = self.backlogs.get(&key.submitter);
         let Sender { quota, windows } = self.waits.sender(key.submitter);
         let was_sent = quota.may_have_sent(key.id);
         let is_exempt = signed.request.is_cancellation()
             || (!is_admitted && (was_sent || backlog.is_some_and(|it| it.has(key.id))));
-        let is_next = backlog.is_none()
-            && ways(abroad).all(|way| windows.has_room(now, way, submission.weight()));
+        let is_next =
+            backlog.is_none() && demand.ways().all(|way| windows.has_room(now, way, demand));
         let has_spare_room = quota.has_spare_room();
-        if !is_exempt && !is_admitted && !self.has_room(now, key.submitter, abroad) {
+        if !is_exempt && !is_admitted && !self.has_room(now, key.submitter, abroad, demand) {
             return drop(submission.reply.send(Err(Error::Refused)));
         } else if self.stopped || !has_spare_room {
             return drop(submission.reply.send(Err(Error::Unknown { key, too_old: false })));
@@ -144,8 +154,8 @@ impl Core {
     /// Begins the wait for a request's decision, and gives it to the batcher. It has `waited` for so much of its patience.
     fn send(&mut self, now: Moment, taken: Taken, waited: Duration, takes_room: bool) {
         let Taken { submission, is_repeat, at, .. } = taken;
-        let (key, weight) = (submission.key(), submission.weight());
-        let Submission { signed, mut abroad, mut proofs, reply, .. } = submission;
+        let key = submission.key();
+        let Submission { signed, mut abroad, mut demand, mut proofs, reply, .. } = submission;
         let Sender { quota, windows } = self.waits.sender(key.submitter);
         // A cooperative may have moved while it waited.
         let home = proofs.follow_placement(&self.network);
@@ -153,11 +163,11 @@ impl Core {
         if abroad != present {
             quota.leave(&mem::replace(&mut abroad, present));
             quota.enter(&abroad);
+            demand = self::demand(&self.network, &signed);
         }
         quota.note_sent(key.id);
-        let flight = takes_room.then(|| {
-            windows.enter(now, (weight, &abroad), (home, self.routes.tip(home)), &self.network)
-        });
+        let flight = takes_room
+            .then(|| windows.enter(now, &demand, (home, self.routes.tip(home)), &self.network));
         let call = if is_repeat { Call::Repeat } else { Call::New };
         let patience = self.deadline.saturating_sub(now - at);
         let wait = Wait::begin(now, (call, key, home), proofs, reply, patience, &mut self.routes);

@@ -1,6 +1,6 @@
 //! Some calls of one cooperative that share a frame, from their first attempt to their last.
 
-use std::{mem, slice, time::Duration};
+use std::{cmp::Reverse, mem, slice, time::Duration};
 
 use tallyport_protocol::{Frame, Item, Network, SignedRequest};
 
@@ -10,6 +10,9 @@ use crate::clock::Moment;
 /// For how long a request is given new attempts, in its home's [running time](super::progress::Progress::running_time).
 /// That leaves half of the promised 10 s for its cancellation, or for the votes and credits of one that starts at the last moment.
 pub const PATIENCE: Duration = Duration::from_secs(5);
+
+/// A frame is cancelled whole, so its requests came within this time of each other. That is less than a cancellation's own delay.
+const SAME_AGE_MS: u128 = 250;
 
 /// A new attempt takes new room in the replicas' queues, so it must move the deadline by this much.
 const LEAST_RENEWAL_MS: u64 = 1_500;
@@ -50,12 +53,14 @@ impl Attempt {
         network: &Network,
         signer: &mut Signer,
     ) -> Vec<Self> {
+        let newest = entrants.iter().map(|it| it.submitted).max().unwrap_or_default();
         let kind = |it: &Entrant| {
-            (it.id.0.submitter, it.signed.request.is_cancellation(), it.place.is_some())
+            let age = Reverse((newest - it.submitted).as_millis() / SAME_AGE_MS);
+            (it.id.0.submitter, it.signed.request.is_cancellation(), it.place.is_some(), age)
         };
         entrants.sort_by_cached_key(kind);
         let (mut entrants, mut attempts) = (entrants.into_iter().peekable(), Vec::new());
-        while let Some(first @ (_, are_cancellations, _)) = entrants.peek().map(kind) {
+        while let Some(first @ (_, are_cancellations, ..)) = entrants.peek().map(kind) {
             let timed = entrants.peek().filter(|_| !are_cancellations);
             let ends = timed.map_or(Duration::MAX, |it| it.submitted + PATIENCE);
             let (mut calls, mut requests, mut place, mut weight) =

@@ -1,7 +1,8 @@
 //! One cooperative's requests that wait, unsent, for room in its [windows](super::window).
 //!
-//! Each window has a queue. A request passes home's first, and then that of each other shard which has no room for it.
-//! The oldest goes first, and one that has waited for [`LONGEST_WAIT`] is refused. So a burst, or what an outage has left, is
+//! Each [way](Way) has a queue, and a request passes in order through those that have no room for it.
+//! The oldest goes first. One is refused once its wait here, and the queue that it can [expect](Windows::expected_queue) at home, add up to
+//! [`LONGEST_WAIT`]. So a burst, or what an outage has left, is
 //! sent whole if home can take it in that time. Time in which home has [stalled](super::progress::Progress::is_stalled) does not count.
 //!
 //! The backlog is *overloaded* once a queue has grown for a second while it moved, and holds over 2 s of work. Waiting then
@@ -13,11 +14,11 @@ use std::{
     time::Duration,
 };
 
-use tallyport_protocol::{RequestId, ShardId};
+use tallyport_protocol::RequestId;
 
 use super::{
     Submission,
-    window::{Way, Windows, ways},
+    window::{Demand, Way, Windows},
 };
 use crate::clock::{Moment, on_tick};
 
@@ -94,17 +95,20 @@ impl Backlog {
 
     /// When the oldest request came that waits for home.
     pub fn oldest(&self) -> Option<Moment> {
-        self.queues.get(&None)?.waiting.front().map(|it| it.at)
+        self.queues.range(..=Way::Home).filter_map(|(_, it)| Some(it.waiting.front()?.at)).min()
     }
 
     pub fn next_due(&self) -> Option<Moment> {
         (!self.ids.is_empty()).then(|| on_tick(self.ticked_at + RECHECK))
     }
 
-    /// Whether to refuse at once a new request that visits these other shards.
-    pub fn turns_away(&mut self, now: Moment, abroad: &[ShardId], windows: &Windows) -> bool {
-        let is_full = |way| self.queues.get(&way).is_some_and(|it| it.weight > windows.size(way));
-        let is_shut = now < self.overloaded_until && ways(abroad).any(is_full);
+    /// Whether to refuse at once a new request.
+    pub fn turns_away(&mut self, now: Moment, demand: &Demand, windows: &Windows) -> bool {
+        let is_full = |way| {
+            self.queues.get(&way).is_some_and(|it| it.weight > windows.size(way))
+                && !windows.is_scout(way, demand)
+        };
+        let is_shut = now < self.overloaded_until && demand.ways().any(is_full);
         if is_shut {
             self.overloaded_until = now + RESPITE;
         }
@@ -119,12 +123,12 @@ impl Backlog {
         passed: Option<Way>,
         windows: &Windows,
     ) -> Option<Taken> {
-        let (id, weight) = (taken.submission.key().id, taken.submission.weight());
+        let (id, demand) = (taken.submission.key().id, &taken.submission.demand);
         let is_busy = |way: &Way| {
-            self.queues.get(way).is_some_and(|it| !it.waiting.is_empty())
-                || !windows.has_room(now, *way, weight)
+            let has_queue = self.queues.get(way).is_some_and(|it| !it.waiting.is_empty());
+            (has_queue && !windows.is_scout(*way, demand)) || !windows.has_room(now, *way, demand)
         };
-        let busy = ways(&taken.submission.abroad).filter(|&it| Some(it) > passed).find(is_busy);
+        let busy = demand.ways().filter(|&it| Some(it) > passed).find(is_busy);
         let Some(way) = busy else { return Some(taken) };
         if self.ids.is_empty() {
             self.ticked_at = now;
@@ -132,7 +136,7 @@ impl Backlog {
         taken.joined.get_or_insert(self.clock);
         self.ids.insert(id);
         let queue = self.queues.entry(way).or_default();
-        queue.weight += weight;
+        queue.weight += taken.submission.demand.weight;
         queue.waiting.push_back(taken);
         None
     }
@@ -164,8 +168,10 @@ impl Backlog {
             let next = self.queues.iter_mut().rev().find_map(|(&way, queue)| {
                 let is_long =
                     now < self.overloaded_until && queue.weight > windows.size(way) / 3 * 2;
-                let patience = if is_long { BRIEF_WAIT } else { LONGEST_WAIT };
-                let has_room = |weight| windows.has_room(now, way, weight);
+                let demand = &queue.waiting.front()?.submission.demand;
+                let left = LONGEST_WAIT.saturating_sub(windows.expected_queue(demand));
+                let patience = if is_long { BRIEF_WAIT } else { left.max(BRIEF_WAIT) };
+                let has_room = windows.has_room(now, way, demand);
                 Some((way, queue.pop([self.clock.checked_sub(patience), abandoned], has_room)?))
             });
             let Some((way, (taken, exit))) = next else {
@@ -186,15 +192,15 @@ impl Queue {
     fn pop(
         &mut self,
         [waited, abandoned]: [Option<Duration>; 2],
-        has_room: impl Fn(u32) -> bool,
+        has_room: bool,
     ) -> Option<(Taken, Exit)> {
         let Taken { submission, at, joined, .. } = self.waiting.front()?;
-        let weight = submission.weight();
+        let weight = submission.demand.weight;
         let exit = if Some(*at) <= abandoned {
             Exit::IsAbandoned
         } else if *joined <= waited {
             Exit::HasWaited
-        } else if has_room(weight) {
+        } else if has_room {
             self.trend.passed += weight;
             Exit::HasRoom
         } else {

@@ -23,7 +23,7 @@ use super::{
     quota::Quota,
     routes::Routes,
     wait::{Wait, WaitId},
-    window::{Flight, Windows},
+    window::{FlightId, Windows},
 };
 use crate::{Error, answers::Evidence, clock::Moment};
 
@@ -58,7 +58,7 @@ struct Slot {
     /// The batcher asks this of whole frames, again and again, and each wait is a cache miss.
     needs_home: bool,
     /// Until home has decided it, if it takes room in the window.
-    flight: Option<Flight>,
+    flight: Option<FlightId>,
 }
 
 impl Waits {
@@ -106,7 +106,7 @@ impl Waits {
     }
 
     /// Takes a wait that has begun. That of a submission has its place in the quota.
-    pub fn add(&mut self, wait: Box<Wait>, flight: Option<Flight>) -> WaitId {
+    pub fn add(&mut self, wait: Box<Wait>, flight: Option<FlightId>) -> WaitId {
         self.lookups += usize::from(wait.is_lookup());
         let id = (wait.key, self.waits.insert(Slot { wait, needs_home: true, flight }));
         self.schedule.insert((self.waits[id.1].wait.due, id));
@@ -335,10 +335,9 @@ impl Waits {
         let has_expired = matches!(outcome, Outcome::Aborted { reason: Reason::Expired, .. });
         let Some(Sender { windows, .. }) = self.senders.get_mut(&key.submitter) else { return };
         for &slot in self.by_key.get(&key).into_iter().flat_map(|it| it.iter()) {
-            let Slot { wait, flight, .. } = &mut self.waits[slot];
-            if let Some(flight) = flight.take() {
-                windows.measure(now, &flight, &wait.abroad, (block, has_expired));
-                windows.leave(&flight, &wait.abroad);
+            if let Some(flight) = self.waits[slot].flight.take() {
+                windows.measure(now, flight, (block, has_expired));
+                windows.leave(flight);
             }
         }
     }
@@ -408,7 +407,7 @@ impl Waits {
         } else {
             let Sender { quota, windows } = self.sender(id.0.submitter);
             quota.leave(&wait.abroad);
-            flight.into_iter().for_each(|flight| windows.leave(&flight, &wait.abroad));
+            flight.into_iter().for_each(|flight| windows.leave(flight));
         }
         wait
     }

@@ -19,12 +19,32 @@
 //! - The time of [`BLOCKS`] blocks, which covers stalls and slow disks.
 //! - Twice the [path](Path), for transfers that all await another shard's vote.
 //!
-//! Home's window counts every request. Each other shard has one too, for the requests that visit it, since those may wait
-//! at home for room in its stream.
+//! # Where a wait counts
+//!
+//! Every request begins in home's window. It also counts in that of each other shard, and each moving cooperative, that it may wait for.
+//! Only a decision says that home has started a request, so the client tells the causes apart by comparing requests:
+//!
+//! - If home decides a request that avoids one of those, any that has waited for it [twice](OVERTAKEN) as long is not waiting for home.
+//!   It leaves home's window, and stays in its others.
+//! - If home's window is full of requests that may all be waiting for something else, one that avoids that goes ahead as a
+//!   [scout](Windows::is_scout). Its decision then shows whether home is the slow one.
+//!
+//! # Heavy requests
+//!
+//! Any window lets one request go, so hundreds of cooperatives with one payroll each could bury a shard. After a heavy request has
+//! queued behind other cooperatives' work, the next one therefore [rests](REST) in the client, where it can still be refused.
 
-use std::{collections::BTreeMap, iter, ops::RangeInclusive, time::Duration};
+use std::{
+    collections::{BTreeMap, VecDeque},
+    iter,
+    ops::RangeInclusive,
+    time::Duration,
+};
 
-use tallyport_protocol::{Few, Header, MAX_LEGS, Network, REPLICAS, ShardId};
+use slotmap::{SlotMap, new_key_type};
+use tallyport_protocol::{
+    CooperativeId, Few, Header, Leg, MAX_LEGS, Network, REPLICAS, ShardId, Short,
+};
 
 use crate::clock::Moment;
 
@@ -51,28 +71,94 @@ const FORGOTTEN_AFTER: Duration = Duration::from_secs(5);
 /// A request of more legs is *heavy*. One longest payroll in flight holds up no lighter request.
 const HEAVY: u32 = 100;
 
-/// What a window counts: all requests, or those that visit another shard.
-pub type Way = Option<ShardId>;
+/// A request is not waiting for home once it has waited so many times as long as one that home has decided.
+const OVERTAKEN: u32 = 2;
 
-/// Home's way, and then these shards'.
-pub fn ways(abroad: &[ShardId]) -> impl Iterator<Item = Way> {
-    iter::once(None).chain(abroad.iter().copied().map(Some))
+/// With fewer legs in flight, a scout would add much to a window.
+const SCOUTS_FROM: u32 = 16;
+
+/// A heavy request has had a *crowd* if home decided so many times more meanwhile than the window's own.
+const CROWD: u64 = 4;
+
+/// The next one then rests for so many times the delay beyond two horizons, up to the longest rest.
+const REST: u32 = 3;
+const LONGEST_REST: Duration = Duration::from_secs(4);
+
+/// What a request may wait for, in the order in which it does so in the [backlog](super::backlog).
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Way {
+    /// A heavy request's turn. It has no window, and keeps such requests from waiting in front of light ones.
+    Turn,
+    Home,
+    /// Another shard's vote, or room in the stream to it.
+    Shard(ShardId),
+    /// The end of another cooperative's move. No client hears of that end, so this stands in for its shard from the copy on.
+    Mover(CooperativeId),
+}
+
+/// What a request asks of the windows.
+pub struct Demand {
+    pub weight: u32,
+    /// Its ways beyond home, ascending.
+    further: Few<Way>,
+}
+
+impl Demand {
+    pub fn new<'a>(
+        network: &Network,
+        submitter: CooperativeId,
+        legs: impl Iterator<Item = &'a Leg>,
+        weight: u32,
+    ) -> Self {
+        let (home, mut further) = (network.shard_of(submitter), Few::default());
+        for id in legs.map(|leg| leg.account.cooperative).filter(|&it| it != submitter) {
+            let way = match network.shard_of(id) {
+                _ if network.copy_of(id).is_some() || network.stays(id).len() > 1 => Way::Mover(id),
+                Some(shard) if Some(shard) != home => Way::Shard(shard),
+                _ => continue,
+            };
+            if let Err(place) = further.binary_search(&way) {
+                further.insert(place, way);
+            }
+        }
+        Self { weight, further }
+    }
+
+    pub fn ways(&self) -> impl Iterator<Item = Way> {
+        (self.weight > HEAVY).then_some(Way::Turn).into_iter().chain(self.windows())
+    }
+
+    fn windows(&self) -> impl Iterator<Item = Way> {
+        iter::once(Way::Home).chain(self.further.iter().copied())
+    }
+}
+
+new_key_type! {
+    /// A request in flight.
+    pub struct FlightId;
 }
 
 /// What the windows knew when they let a request go.
-pub struct Flight {
+struct Flight {
     weight: u32,
     at: Moment,
     /// Home's height, and its count of decisions.
     home: (u64, u64),
     /// The first size and the target of that home.
     terms: (u32, Duration),
-    /// The count of decided legs on each of its [ways].
-    decided: Few<u64>,
+    /// The windows in which it counts, ascending, each with its count of decided legs.
+    counts: Short<(Way, u64), 2>,
 }
 
 #[derive(Default)]
-pub struct Windows(BTreeMap<Way, Window>);
+pub struct Windows {
+    windows: BTreeMap<Way, Window>,
+    flights: SlotMap<FlightId, Flight>,
+    /// The flights that count both at home and further on, oldest first. Any but the first may have ended.
+    shared: VecDeque<FlightId>,
+    /// The latest rest. One quick decision only halves it, since the leaders' queues differ widely.
+    rest: Duration,
+}
 
 #[derive(Default)]
 struct Window {
@@ -80,12 +166,16 @@ struct Window {
     in_flight: u32,
     /// The part of that in heavy requests.
     heavy: u32,
+    /// The part that counts both at home and further on.
+    shared: u32,
     /// All legs that home has had room for.
     decided: u64,
     /// When it last had, or when the window was last empty.
     moved_at: Moment,
     /// When the request left by which the size was last measured.
     measured_from: Moment,
+    /// Until when it lets no heavy request go.
+    rests_until: Moment,
     path: Path,
 }
 
@@ -113,62 +203,88 @@ impl Path {
 
 impl Windows {
     pub fn size(&self, way: Way) -> u32 {
-        self.0.get(&way).map_or(0, |window| window.size)
+        self.windows.get(&way.max(Way::Home)).map_or(0, |window| window.size)
+    }
+
+    /// For how long a request may have to queue at home behind a crowd. An unlucky one does so far longer than the last.
+    pub fn expected_queue(&self, demand: &Demand) -> Duration {
+        if demand.weight > HEAVY { 2 * self.rest } else { Duration::ZERO }
     }
 
     /// The last request may overfill a window, so any weight goes in the end. Requests that seem to wait for a stalled shard
     /// take no room from those that avoid it.
-    pub fn has_room(&self, now: Moment, way: Way, weight: u32) -> bool {
-        let Some(&Window { size, in_flight, heavy, .. }) = self.0.get(&way) else { return true };
-        let excused = if weight > HEAVY { 0 } else { heavy.min(MAX_LEGS as u32) };
-        let stuck = self.0.iter().filter(|(its, it)| its.is_some() && it.moved_at + TARGET <= now);
+    pub fn has_room(&self, now: Moment, way: Way, demand: &Demand) -> bool {
+        let Some(&Window { size, in_flight, heavy, .. }) = self.windows.get(&way.max(Way::Home))
+        else {
+            return true;
+        };
+        if way == Way::Turn {
+            let rests = |way| self.windows.get(&way).is_some_and(|it| now < it.rests_until);
+            return !demand.windows().any(rests)
+                && (heavy < size || self.has_room(now, Way::Home, demand));
+        }
+        let excused = if demand.weight > HEAVY { 0 } else { heavy.min(MAX_LEGS as u32) };
+        let stuck = self.further().filter(|(_, it)| it.moved_at + TARGET <= now);
         in_flight - excused < size
-            || (way.is_none() && in_flight < size + stuck.map(|(_, it)| it.in_flight).sum::<u32>())
+            || (way == Way::Home && in_flight < size + stuck.map(|(_, it)| it.shared).sum::<u32>())
+            || self.is_scout(way, demand)
+    }
+
+    /// Whether a request goes ahead of all that wait for this way, since it avoids what all in home's window may be waiting for.
+    pub fn is_scout(&self, way: Way, Demand { weight, further }: &Demand) -> bool {
+        let Some(home) = self.windows.get(&Way::Home) else { return false };
+        let has_all = |window: &Window| window.shared == home.in_flight;
+        way == Way::Home
+            && *weight <= HEAVY
+            && home.in_flight >= SCOUTS_FROM
+            && has_all(home)
+            && (further.is_empty()
+                || self.further().any(|(way, it)| has_all(it) && !further.contains(way)))
     }
 
     /// Counts a request that leaves for `home`, of which this is the latest header.
     pub fn enter(
         &mut self,
         now: Moment,
-        (weight, abroad): (u32, &[ShardId]),
+        demand: &Demand,
         (home, tip): (ShardId, Option<&Header>),
         network: &Network,
-    ) -> Flight {
+    ) -> FlightId {
         let share = FIRST_SIZES / network.residents(home).len().max(1) as u32;
         let first_size = share.clamp(*FIRST_SIZE.start(), *FIRST_SIZE.end());
         let target = TARGET.max(3 * Duration::from_millis(network.timing().decision_delay_ms()));
-        let enter = |way| {
-            let window = self.0.entry(way).or_default();
+        let open = |way| {
+            let window = self.windows.entry(way).or_default();
             if window.in_flight == 0 {
                 if window.size == 0 || window.moved_at + FORGOTTEN_AFTER <= now {
                     window.size = first_size;
                 }
                 window.moved_at = now;
             }
-            window.in_flight += weight;
-            window.heavy += if weight > HEAVY { weight } else { 0 };
-            window.decided
+            (way, window.decided)
         };
-        let home = tip.map_or((0, 0), |it| (it.height, it.decided));
-        Flight {
-            weight,
+        let flight = Flight {
+            weight: demand.weight,
             at: now,
-            home,
+            home: tip.map_or((0, 0), |it| (it.height, it.decided)),
             terms: (first_size, target),
-            decided: ways(abroad).map(enter).collect(),
-        }
+            counts: demand.windows().map(open).collect(),
+        };
+        flight.count(&mut self.windows, |sum, legs| *sum += legs);
+        let id = self.flights.insert(flight);
+        self.shared.extend((!demand.further.is_empty()).then_some(id));
+        id
     }
 
     /// Measures by home's decision in this `block`. A request that `has_expired` was never started, and shows no speed.
-    pub fn measure(
-        &mut self,
-        now: Moment,
-        flight: &Flight,
-        abroad: &[ShardId],
-        (block, has_expired): (&Header, bool),
-    ) {
-        let delay = (now - flight.at).max(Duration::from_millis(1));
-        let path = if abroad.is_empty() || has_expired { Duration::ZERO } else { delay };
+    pub fn measure(&mut self, now: Moment, id: FlightId, (block, has_expired): (&Header, bool)) {
+        let delay = (now - self.flights[id].at).max(Duration::from_millis(1));
+        if !has_expired {
+            self.pass_on(now, id, OVERTAKEN * delay);
+        }
+        let flight = &self.flights[id];
+        let is_local = flight.counts.iter().all(|it| it.0 == Way::Home);
+        let path = if is_local || has_expired { Duration::ZERO } else { delay };
         let blocks = block.height.saturating_sub(flight.home.0).max(1) as f64;
         let (first_size, target) = flight.terms;
         // A header counts decisions, and not their legs.
@@ -177,29 +293,73 @@ impl Windows {
             ..SLIGHT_LOAD => (REPLICAS as f64, first_size / SLIGHT_PARTS),
             _ => (BLOCKS, 1),
         };
-        for (way, before) in ways(abroad).zip(flight.decided.iter()) {
-            let window = self.0.entry(way).or_default();
+        if flight.weight > HEAVY {
+            self.rest /= 2;
+        }
+        for &(way, before) in flight.counts.iter() {
+            let window = self.windows.entry(way).or_default();
             if !has_expired {
                 (window.decided, window.moved_at) =
                     (window.decided + u64::from(flight.weight), now);
             }
-            let target = if way.is_some() { 2 * target } else { target };
-            let horizon = target.max(2 * window.path.measure(now, path));
+            let decided = window.decided - before;
+            let had_crowd =
+                flight.weight > HEAVY && load >= CROWD * decided.max(flight.weight.into());
+            let target = if way == Way::Home { target } else { 2 * target };
+            // With one request in flight, a crowd's standing queue would pass for a path.
+            let path = if had_crowd { Duration::ZERO } else { window.path.measure(now, path) };
+            let gain = target.max(2 * path).div_duration_f64(delay).max(usual_blocks / blocks);
+            if had_crowd {
+                let excess = delay.mul_f64((1.0 - 2.0 * gain).max(0.0));
+                self.rest = self.rest.max(REST * excess).min(LONGEST_REST);
+                window.rests_until = now + self.rest;
+            }
             // A straggler knows less than the requests that have overtaken it.
             if window.measured_from <= flight.at {
-                let gain = horizon.div_duration_f64(delay).max(usual_blocks / blocks);
                 let probe = (PROBE * gain * gain).min(first_size.into());
-                window.size = least.max(((window.decided - before) as f64 * gain + probe) as u32);
+                window.size = least.max((decided as f64 * gain + probe) as u32);
                 window.measured_from = flight.at;
             }
         }
     }
 
-    pub fn leave(&mut self, &Flight { weight, .. }: &Flight, abroad: &[ShardId]) {
-        for way in ways(abroad) {
-            let window = self.0.entry(way).or_default();
-            window.in_flight -= weight;
-            window.heavy -= if weight > HEAVY { weight } else { 0 };
+    pub fn leave(&mut self, id: FlightId) {
+        let flight = self.flights.remove(id).expect("a flight ends once");
+        flight.count(&mut self.windows, |sum, legs| *sum -= legs);
+        while self.shared.pop_front_if(|it| !self.flights.contains_key(*it)).is_some() {}
+    }
+
+    /// Takes the requests that have waited for longer than this out of home's window, if they count in one that `decided` has avoided.
+    fn pass_on(&mut self, now: Moment, decided: FlightId, longest: Duration) {
+        let own = self.flights[decided].counts.clone();
+        let is_avoided = |&(way, _): &(Way, u64)| own.iter().all(|it| it.0 != way);
+        let is_due = |it: &Flight| it.at + longest < now && it.counts[1..].iter().any(is_avoided);
+        while let Some(id) = self.shared.pop_front_if(|it| self.flights.get(*it).is_none_or(is_due))
+        {
+            let Some(flight) = self.flights.get_mut(id) else { continue };
+            flight.count(&mut self.windows, |sum, legs| *sum -= legs);
+            flight.counts.remove(0);
+            flight.count(&mut self.windows, |sum, legs| *sum += legs);
+            // Home has had room for it, unless it was left out for its weight.
+            let legs = if flight.weight > HEAVY { 0 } else { flight.weight };
+            self.windows.entry(Way::Home).or_default().decided += u64::from(legs);
+        }
+    }
+
+    fn further(&self) -> impl Iterator<Item = (&Way, &Window)> {
+        self.windows.iter().filter(|(way, _)| **way != Way::Home)
+    }
+}
+
+impl Flight {
+    /// Adds its legs to each sum that they are part of, or takes them away.
+    fn count(&self, windows: &mut BTreeMap<Way, Window>, change: impl Fn(&mut u32, u32)) {
+        let is_shared = matches!(self.counts[..], [(Way::Home, _), _, ..]);
+        for &(way, _) in self.counts.iter() {
+            let window = windows.entry(way).or_default();
+            change(&mut window.in_flight, self.weight);
+            change(&mut window.heavy, if self.weight > HEAVY { self.weight } else { 0 });
+            change(&mut window.shared, if is_shared { self.weight } else { 0 });
         }
     }
 }

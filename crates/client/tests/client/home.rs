@@ -7,7 +7,7 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tallyport_client::{Config, Decided, Error};
-use tallyport_protocol::{Outcome, Reason, ReplicaId, RequestKey, SignedRequest};
+use tallyport_protocol::{CooperativeId, Outcome, Reason, ReplicaId, RequestKey, SignedRequest};
 use tokio::{task::unconstrained, time::Instant};
 
 use crate::stage::{HOME, Stage, frames_in};
@@ -25,6 +25,8 @@ pub struct Home {
     pub is_stack: bool,
     /// How many blocks pass from a start to its commit.
     pub blocks_to_decide: u64,
+    /// A payee whose transfers take so many blocks instead.
+    pub slow_payee: Option<(CooperativeId, u64)>,
     /// The replicas that drop every frame.
     pub swallowers: Vec<ReplicaId>,
     /// How many copies of requests have been sent.
@@ -53,6 +55,7 @@ impl Home {
             speed: Some(speed),
             is_stack: false,
             blocks_to_decide: 0,
+            slow_payee: None,
             swallowers: Vec::new(),
             copies: 0,
             queue: VecDeque::new(),
@@ -142,8 +145,15 @@ impl Home {
         for _ in 0..speed.min(self.queue.len()) {
             let next = if self.is_stack { self.queue.pop_back() } else { self.queue.pop_front() };
             self.used.extend(next.iter().map(|it| it.request.key));
-            self.started.extend(next.map(|it| (self.height + self.blocks_to_decide, it)));
+            let pays = |it: &SignedRequest, payee| {
+                it.request.transfer().unwrap().legs().any(|leg| leg.account.cooperative == payee)
+            };
+            self.started.extend(next.map(|it| {
+                let slow = self.slow_payee.filter(|&(payee, _)| pays(&it, payee));
+                (self.height + slow.map_or(self.blocks_to_decide, |it| it.1), it)
+            }));
         }
+        self.started.make_contiguous().sort_by_key(|it| it.0);
         while let Some((_, signed)) = self.started.pop_front_if(|it| it.0 <= self.height) {
             let commit = stage.shards.decision(&signed, Outcome::Committed);
             for shard in signed.request.shards(&stage.shards.network) {

@@ -4,6 +4,7 @@
 mod attempts;
 mod audit;
 mod back_pressure;
+mod bystanders;
 mod decisions;
 mod early_proofs;
 mod epochs;

@@ -25,7 +25,7 @@ const NEW_HOME: ShardId = ShardId(1);
 const DECLINED: Outcome = Outcome::Aborted { reason: Reason::InsufficientFunds, leg: 0 };
 
 /// A stage in format 3.
-fn stage() -> Stage {
+pub fn stage() -> Stage {
     let stage = Stage::new();
     let founded = stage.shards.network.amended(founding(&stage, 0).into()).unwrap();
     stage.network.adopt(&founded.into());
@@ -33,14 +33,14 @@ fn stage() -> Stage {
     stage
 }
 
-fn amend(stage: &Stage, change: Change) {
+pub fn amend(stage: &Stage, change: Change) {
     let network = &stage.network;
     let signed = Signed::by(Amendment::after(network, 0, vec![change]), network, &[key(7)]);
     network.adopt(&network.amended(signed.unwrap().into()).unwrap().into());
 }
 
 /// Returns the last epoch before the move.
-fn move_to(stage: &Stage, to: ShardId) -> u32 {
+pub fn move_to(stage: &Stage, to: ShardId) -> u32 {
     amend(stage, Change::Copy { cooperative: MOVER, to });
     amend(stage, Change::Move { cooperative: MOVER });
     // The client looks at its network when it next hears anything.

@@ -170,8 +170,12 @@ impl Stage {
 
     /// From now on, home answers pings with a block of this height and of the present time.
     pub fn set_tip(&self, height: u64) {
+        self.set_tip_of(HOME, height);
+    }
+
+    pub fn set_tip_of(&self, shard: ShardId, height: u64) {
         self.with_clock(|clock| {
-            clock.tips.insert(HOME, self.shards.clock(HOME, height, clock.now_ms()))
+            clock.tips.insert(shard, self.shards.clock(shard, height, clock.now_ms()))
         });
     }
 
