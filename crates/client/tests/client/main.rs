@@ -18,6 +18,7 @@ mod lapses;
 mod loads;
 mod long_proofs;
 mod moves;
+mod narrow_line;
 mod outages;
 mod pulse;
 mod reads;
