@@ -16,8 +16,9 @@ NUMBERS = itertools.count()
 DATE = time.strftime("%F", time.gmtime(time.time() + 86_400))  # No network opens after it.
 
 
-def total_of(file: Path | str) -> str:
+def total_of(file: Path | str, less: int = 0) -> str:
     total = sum(int(row.split(",")[2]) for row in Path(file).read_text().splitlines()[1:])
+    total = max(total - less, 0)
     return f"{total // 100}.{total % 100:02}"
 
 
@@ -98,6 +99,23 @@ class Family:
     def new_machine(self):
         return self.cluster.new_machine(*self.payers)
 
+    def paid(self) -> int | None:
+        """What the payers' statements show under its reference, if they can all be read."""
+        cluster, paid = self.cluster, 0
+        for payer in {line[0] for version in self.versions for line in version.lines}:
+            words = ["statement", payer, "--limit", 10**6, "--dir", cluster.net]
+            words = cluster.pinned(cluster.binaries / "tallyport", *words, "--json")
+            try:
+                done = subprocess.run(words, capture_output=True, check=True, timeout=PATIENCE)
+            except subprocess.SubprocessError:
+                return None
+            paid += sum(
+                entry["amount"]
+                for entry in json.loads(done.stdout)["entries"]
+                if (entry["side"], entry["reference"]) == ("debit", self.reference)
+            )
+        return paid
+
 
 class Run:
     def __init__(self, version, machine, *flags):
@@ -106,7 +124,7 @@ class Run:
         words = [cluster.binaries / "tallyport", "payroll", version.path, "--dir", machine, *flags]
         family, currency = version.family, cluster.scenario.currency
         words += describe(version.path, family.employer, family.reference, currency)
-        if "--correction" in flags:  # A careless clerk tries the total, and then the new lines'.
+        if "--correction" in flags:  # A careless clerk tries the total, and then reads the books.
             unpaid = version.unpaid or total_of(version.path)
             words += ["--expect-unpaid", f"{unpaid} {currency}".strip()]
         self.process = subprocess.Popen(
@@ -124,10 +142,6 @@ class Run:
         except subprocess.TimeoutExpired:
             self.process.kill()
             output = self.process.communicate()[0]
-        if "than --expect-unpaid" in output:
-            old = {line[1:] for line in self.version.family.original.lines}
-            new = sum(line[2] for line in self.version.lines if line[1:] not in old)
-            self.version.unpaid = None if self.version.unpaid else f"{new // 100}.{new % 100:02}"
         self.version.family.cluster.note(
             "version run",
             family=self.version.family.reference,
@@ -137,6 +151,8 @@ class Run:
             code=self.process.returncode,
             output=output[-400:],
         )
+        if "than --expect-unpaid" in output and (paid := self.version.family.paid()) is not None:
+            self.version.unpaid = total_of(self.version.path, less=paid)
         return self.process.returncode
 
 
