@@ -244,6 +244,13 @@ def test_a_question_about_a_payment_never_gets_a_returns_status(client: Client) 
         group = re.compile(b"<ns0:OrgnlGrpInf>.*</ns0:OrgnlGrpInf>", re.DOTALL)
         assert first_status(client, question) == "PDNG"
         assert first_status(client, group.sub(b"", question)) == "PDNG"
+        assert first_status(client, exact) == "PDNG"
+        # By its `RtrId` alone a return can be called rejected, but not settled.
+        by_id = question.replace(b">pacs.008", b">pacs.004")
+        if expected == "ACSC":
+            assert first_status(client, by_id) == "PDNG"
+        else:
+            assert statuses(client, by_id) == [expected]
         assert statuses(client, exact.replace(b">pacs.008", b">pacs.004")) == [expected]
         assert statuses(client, group.sub(b"", exact)) == [expected]
 

@@ -73,6 +73,7 @@ def test_what_was_decided_before_the_switch_keeps_its_outcome(
             (pacs008(restamped(unfiled, TxId=uuid4().hex)), "RJCT AM05"),
         ]:
             assert statuses(client, message) == [expected], message
+        assert first_status(client, pacs028(restamped(paid))) == "PDNG"
         gateway.wipe()
         gateway.start()
     assert statuses(client, pacs008(payment("1:7", "0:9", "1"))) == ["ACSC"]

@@ -111,6 +111,7 @@ def test_a_mistake_is_explained(network: Network, page: Page) -> None:
     for name, cooperative, words in (
         (unused, "one", "A cooperative is given by its number"),
         (unused, "", "Give a cooperative and an id"),
+        ("2027-05-31T09:00:00/x", "1", "begins like TIME/NAME"),
         (unused, "9", "There is no cooperative 9."),
         (unused, "1", "no decided request with this id so far"),
     ):
