@@ -17,4 +17,4 @@ So it was also told a plain rejection where a resend is told that its `UETR` has
 
 **Test.** `clients/python/tests/test_iso20022_questions.py`, in both formats. All eight cases failed before the fix.
 
-**What is left.** An independent test, by a language model, sent a second payment with the paid one's `TxId` and `UETR`, but another amount and time. It was rejected as `AM05`, yet a question with its time and that `UETR` was `ACSC`: in 17 of 668 questions in format 2, and in format 3 if the second had a fault. The ledger has no record of that second payment, and a question has no amount. Answering `PDNG` to every question whose time is not a recorded one has not been tried.
+**What is left** is [W189](w189-a-question-trusts-a-reused-uetr.md): a second payment that has the paid one's `UETR` too.

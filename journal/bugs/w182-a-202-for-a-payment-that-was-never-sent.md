@@ -18,4 +18,7 @@ A reason on the wire would have been plainer, but running replicas send none. So
 
 **What is left.** A request that such a gateway takes in its first 2 s still gets a 202, and is sent when a seat is free. A dated key from before `opened_ms` is still a 202 `unknown`, which promises nothing: the earlier network may have paid it.
 
+A gateway of several cooperatives stays ready for one whose key has been replaced, and answers 202 until it has the new key. In one run, all 18 such payments were pursued once it had, also across a kill. The 5 that were sent last committed.
+The others ended `expired`, or `retryable` if their keys were undated, and a repeat paid each of those undated keys once.
+
 **Test.** `clients/python/tests/test_pending.py`. All three failed before the fix.

@@ -65,3 +65,15 @@ def test_a_rejected_id_with_a_paid_uetr_is_a_duplicate(client: Client, in_format
     assert statuses(client, pacs028(both, OrgnlUETR=paid["PmtId"]["UETR"])) == ["RJCT AM05"]
     if in_format == 3:
         assert statuses(client, pacs028(both)) == ["RJCT AM05"]
+
+
+@pytest.mark.xfail(reason="known issue W189")
+def test_a_second_payment_with_a_paid_id_and_uetr(client: Client, in_format: int) -> None:
+    first = payment(fresh(1), "0:9", "1")
+    assert statuses(client, pacs008(first)) == ["ACSC"]
+    second = restamped(first) | {"IntrBkSttlmAmt": euros("2")}
+    if in_format == 3:
+        # Without a fault the ledger would have its request, and so its amount.
+        second |= {"XchgRate": "1"}
+    assert statuses(client, pacs008(second)) == ["RJCT AM05"]
+    assert first_status(client, pacs028(second, OrgnlUETR=first["PmtId"]["UETR"])) != "ACSC"
