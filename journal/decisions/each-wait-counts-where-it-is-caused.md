@@ -4,7 +4,7 @@
 
 **Decision.** The [window](../../crates/client/src/core/window.rs) keeps [its rule of size](bounding-the-debt.md). What changes is where a request counts, and when a heavy one leaves.
 
-**Status.** In force. It fixes [T88](../bugs/t88-a-slow-shard-or-a-move-held-up-bystanders.md) and most of [T87](../bugs/t87-payday-aborted-what-it-should-refuse.md). It does nothing for [T67](../bugs/t67-a-window-is-slow-to-grow.md), or for the aims under overload.
+**Status.** In force. It fixes [T88](../bugs/t88-a-slow-shard-or-a-move-held-up-bystanders.md) and part of [T87](../bugs/t87-payday-aborted-what-it-should-refuse.md). It does nothing for [T67](../bugs/t67-a-window-is-slow-to-grow.md), or for the aims under overload.
 
 ## Where a wait counts
 
@@ -15,7 +15,7 @@ A client is not told when home starts a request, nor whether it needs a vote. It
 | Every request begins in home's window | We did not build the proposed rule, by which a transfer counts only in the other shard's window. Each window has a first size and a floor, so 40 shards would multiply a client's debt at home |
 | A request leaves that window once it has waited twice as long as a decided one **that avoids one of its other windows** | Home has shown that it is not the cause. The request counts as home's throughput then, or the window would not grow to let more through |
 | If all in home's window may be waiting for one thing, a request that avoids it goes ahead as a scout | Otherwise a rare local payment waits behind the backlog, and there is never a comparison |
-| A cooperative that is being copied, or has ever moved, has a window in place of its shard's | No client hears that a handover has ended. The window is harmless afterwards |
+| A cooperative that is being copied, or has ever moved, has a window in place of its shard's | No client hears that a handover has ended. The window stays afterwards, as one more for that shard |
 
 **Our first version let any request overtake.** In `one-merchant` all transfers go one way, and overtake each other since each leader has its own queue. Home's window then emptied, commits rose from 37,000 to 42,000 to 50,000, and the longest wait from 4.3 to 5.8 s, with 535 aborts on one seed. A seeded test failed.
 We blamed the other shard's longer target, and halving it changed nothing at all. The words in bold mended it.
