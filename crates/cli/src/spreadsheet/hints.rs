@@ -148,13 +148,14 @@ fn of_word(word: &str, place: Place) -> Option<Hint> {
     } else if let Some(codes) = SIGNS.get(&lower) {
         let is_usual =
             word.len() > 1 && currency::signs().any(|it| it.0.trim_end_matches('.') == word);
-        let is_sure = !word.is_ascii() || (is_usual && (place.is_announced || is_priced));
+        let is_sure = (!word.is_ascii() && word.chars().count() > 1)
+            || (is_usual && (place.is_announced || is_priced));
         let is_meant = is_set_off || (is_usual && place.is_phrase);
         hint(word, Meaning::Currency(codes.clone()), is_sure).filter(|_| is_sure || is_meant)
     } else if is_among(DEBITS, &lower)
         || (place.is_phrase && is_among("dr debits deductions", word))
     {
-        hint(word, Meaning::Debit, word.len() > 2)
+        hint(word, Meaning::Debit, word.len() > 2 || word == "DR")
     } else {
         let codes = UNITS.get(lower.strip_suffix('s')?)?.iter().map(Currency::code);
         hint(word, Meaning::Currency(codes.collect()), word == lower || place.is_announced)

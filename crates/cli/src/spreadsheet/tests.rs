@@ -615,3 +615,13 @@ fn a_file_that_stops_before_a_column_of_currencies_may_have_lost_one() {
         assert!(read.is_err_and(|it| it.contains("cannot bear this line out")), "{last}");
     }
 }
+
+#[test]
+fn one_dr_among_credits_marks_a_debit() {
+    let sheet = "account,balance,Type\n0:1,4,Credit\n0:2,3,CREDIT\n0:3,3,DR\n";
+    assert!(
+        in_euros(sheet)
+            .is_err_and(|it| it.contains("line 4: \"Dr\" under \"Type\" may mark a debit"))
+    );
+    assert_eq!(in_euros("account,balance,Name\n0:1,10,Rand\n").err(), None);
+}

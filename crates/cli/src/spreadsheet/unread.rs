@@ -12,8 +12,10 @@ use super::{
     cells::Cell,
     faults::{Faults, shown},
     heading::{Heading, letters},
-    hints::{Hint, Meaning, hints},
+    hints::{Hint, Meaning, hints, is_among},
 };
+
+const CREDITS: &str = "credit crdt cr";
 
 const IN_A_COLUMN: &str = "Nothing is converted, and every amount counts the same way. If the column says nothing of the \
                            amounts, remove it, or give --ignore-column with its heading. Otherwise keep only the credits \
@@ -40,6 +42,9 @@ struct Column {
     texts: u64,
     /// Its first cell that is no currency.
     odd: Option<(u64, String)>,
+    /// Whether a cell marks a credit, beside which `Dr` is no doctor, and the first line that has that.
+    has_credits: bool,
+    debit: Option<u64>,
 }
 
 struct Judge<'a> {
@@ -102,9 +107,15 @@ impl<'a> Unread<'a> {
                             continue 'cells;
                         }
                     }
-                    (Meaning::Undecoded, _) if column.has_names => {}
+                    // Of such hints only a code in capitals counts among names.
+                    _ if column.has_names
+                        && hint.text.contains(|it: char| !it.is_ascii_uppercase()) => {}
                     _ => is_mark |= is_whole,
                 }
+            }
+            column.has_credits |= is_among(CREDITS, text);
+            if text.eq_ignore_ascii_case("dr") {
+                column.debit.get_or_insert(line);
             }
             if is_currency {
                 column.currencies += 1;
@@ -123,12 +134,17 @@ impl<'a> Unread<'a> {
     pub fn finish(self) -> Faults {
         let Judge { mut faults, code, .. } = self.judge;
         let top = self.heading.lines.0;
-        for (place, Column { currencies, marks, texts, odd, .. }) in self.columns {
+        for (place, Column { currencies, marks, texts, odd, has_credits, debit, .. }) in
+            self.columns
+        {
             let name = &self.heading.names[place];
             let mut refuse = |line, text: &str, cause: &str| {
                 faults.add(line, Fault::of(text, cause, IN_A_COLUMN))
             };
             match odd {
+                _ if has_credits && let Some(line) = debit => {
+                    refuse(line, "Dr", &format!("under {} may mark a debit", shown(name)));
+                }
                 Some((line, text)) if currencies > 0 => {
                     refuse(
                         line,
