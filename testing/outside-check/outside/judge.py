@@ -875,7 +875,7 @@ class Judge:
                 counts = range(
                     self.entries_until(account, first), self.entries_until(account, last) + 1
                 )
-                amount += reservations.most_reserved(self, account, key)
+                amount += reservations.most_reserved(self, account, key, first)
                 true = any(self.balance_after(account, count) < amount for count in counts)
             elif reason_in_receipt(key.outcome) == "not_signed":
                 true = amendments.had_a_new_key(

@@ -74,15 +74,23 @@ def has_format_4(judge: Any) -> bool:
     return max([manifest["version"], *(it.get("format", 0) for it in changes)]) >= 4
 
 
-def most_reserved(judge: Any, account: str, refused: Any) -> int:
-    """What reservations may have held of an account when a key was refused. From format 4 on that
-    does not count as its funds."""
+def most_reserved(judge: Any, account: str, refused: Any, height: int) -> int:
+    """What reservations may have held of an account when a key was refused, in a block after this
+    height. From format 4 on that does not count as its funds."""
     if not has_format_4(judge):
         return 0
     ended = {
         key.body["of"]
         for key in judge.keys
         if key.purpose in ENDINGS and key.committed and key.answers[0]["end"] < refused.first_call
+    }
+    ended |= {
+        notice["name"]
+        for call in judge.answered("notices", "final notices")
+        for notice in call["answer"]["data"]
+        if notice["role"] == "payer"
+        and notice["kind"] != "reserved"
+        and (notice["height"] <= height or call["end"] < refused.first_call)
     }
     return sum(
         key.amount

@@ -460,6 +460,19 @@ def a_payer_is_falsely_called_poor(p):
 
 
 @breaks(20)
+def an_expired_reservation_keeps_a_payer_poor(p):
+    it = p.reservation("expired")
+    account, end = it.accounts["payer"], max(call["end"] for call in p.truth.answered("read"))
+    balance = p.truth.balance_after(account, len(p.truth.of_account[account]))
+    p.echo(it.key, end, "insufficient_funds")
+    outcome_in(p.record.calls[-1]).update(
+        account_at_fault=account,
+        debits=[{"account": account, "amount": balance}],
+        heights=dict.fromkeys(it.key.outcome["heights"], 10**9),
+    )
+
+
+@breaks(20)
 def a_co_payers_present_key_is_called_false(p):
     key = p.key(lambda key: "account_at_fault" in key.outcome, "aborted")
     key.outcome["reason"] = "unsigned"
