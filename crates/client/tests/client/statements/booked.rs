@@ -34,14 +34,29 @@ async fn told(stage: fn() -> Stage, dates: fn(u64) -> u64, height: u64) -> Vec<u
     ends
 }
 
+/// The date is 100 hours ahead, but for blocks 10 to 29.
+fn corrected(height: u64) -> u64 {
+    hourly(height + if (10..30).contains(&height) { 0 } else { 100 })
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_outage_soon_after_a_correction_does_not_undo_it() {
-    let dates = |height| hourly(height + if (10..30).contains(&height) { 0 } else { 100 });
-    // From format 4 on, the first payment would bear that first date out.
     let planned = || {
         let edit = |it| Manifest { planned_ms: Some(START_MS), ..it }.in_format(3);
         Stage::on(Shards::new(16).edited(edit), Default::default(), 0)
     };
+    assert_the_correction_stands(planned, corrected).await;
+}
+
+/// The first block has the true date, since its payment would bear a wrong one out.
+#[tokio::test(start_paused = true)]
+async fn nor_does_it_in_format_4() {
+    assert!(planned().shards.network.has_format_4());
+    let dates = |height| if height == 1 { hourly(1) } else { corrected(height) };
+    assert_the_correction_stands(planned, dates).await;
+}
+
+async fn assert_the_correction_stands(planned: fn() -> Stage, dates: fn(u64) -> u64) {
     let stage = planned();
     serve_live(&stage, Books::new(&stage, dates), true);
     assert_eq!(ends(&stage, &[20]).await.unwrap(), [20]);
