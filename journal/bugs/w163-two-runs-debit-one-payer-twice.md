@@ -14,3 +14,5 @@
 
 **Tests.** `equal_lines::two_runs_of_a_correction_agree_on_each_lines_key_although_one_saw_a_holder_undecided`, and the random test of equal lines. With undecided holders counted as paid, the first failed, and the second failed in 2 of 1,000 seeds.
 At first neither failed, because the later run always saw the earlier one's request in its list. They now make some payers' requests slow.
+
+**What this fix missed.** The file of an earlier release's unpaid lines [could still debit one payer twice](w187-the-unpaid-file-had-a-paid-line.md).

@@ -23,3 +23,5 @@ For five days after a cooperative's first move, a gateway that starts needs the 
 **What is left.** A rejection leaves no entry, and a replica of 0.2.0 notes no jump. So a rejection is missed if only such replicas saw the step back, it was dated over a day ahead, and no entry followed it under that date. A leap forward of five days still frees the ids of format 2, since nothing tells it from an outage.
 
 **Test.** `clients/python/tests/test_iso20022_wrong_dates.py`. All four cases failed before the fix, as did `gateway::sought::a_switch_under_slow_clocks_does_not_make_a_payrolls_key_too_late`.
+
+**What this fix missed.** The closing balances read the switch's date from the books, where the lint on `Switch::date_ms` does not reach. A successor network therefore [still paid again](w188-a-successor-paid-again-after-a-slow-switch.md).

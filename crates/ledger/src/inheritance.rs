@@ -10,10 +10,16 @@ use tallyport_protocol::{
 use crate::{Ledger, books::Books, commit::KeyTable};
 
 impl Ledger {
-    /// The date of its switch to format 3, or 0 if it began in that. `None` before then.
-    pub fn switched_ms(&self) -> Option<u64> {
+    /// The latest date at which it can have paid without once-keys, or 0 if it has always had them. It has decided nothing since `closed_ms`.
+    ///
+    /// The switch's date says too little if block time had stepped back before it. The books do not say in which format a step back was, so each counts.
+    pub fn keys_since_ms(&self, closed_ms: u64) -> u64 {
         let dates = self.books.cooperatives.iter().map(|own| own.added.switched_ms);
-        self.books.has_format_3.then(|| dates.max().unwrap_or(0))
+        match dates.max().unwrap_or(0) {
+            _ if !self.books.has_format_3 => closed_ms,
+            0 => 0,
+            switched_ms => switched_ms.max(self.books.furthest_ms.min(closed_ms)),
+        }
     }
 
     /// Its cooperatives' positions as a successor gets them. That has no reservation and no undecided transfer, so nothing is held.

@@ -19,7 +19,7 @@ use crate::{
 };
 
 /// The file in which a refusal has put the unpaid lines.
-fn rest_of(refusal: &Ran) -> &str {
+pub fn rest_of(refusal: &Ran) -> &str {
     let (_, text) = refusal.stderr.split_once("unpaid lines are in ").expect(&refusal.stderr);
     text.split(',').next().unwrap()
 }

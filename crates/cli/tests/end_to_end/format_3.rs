@@ -24,12 +24,7 @@ fn assert_whole(scratch: &Scratch, expected: &Value, clock: &str) {
         // The ledger keeps only the latest settlement's amount, so it cannot confirm an earlier one.
         let is_superseded = command.starts_with("caps settle 3 --number 1");
         let code = if is_superseded { 3 } else { told["exit"].as_i64().unwrap() as i32 };
-        // That release did not record a correction's figure, so the changelog says to leave it out.
-        let plain = command.split(" --correction").next().unwrap();
-        if plain != command {
-            run(command).exits(2).says("leave out --correction and --expect-unpaid");
-        }
-        let answer = run(plain).exits(code).json();
+        let answer = run(command).exits(code).json();
         assert_eq!(answer["id"], told["id"], "{told}");
     }
     for (account, &balance) in &balances {

@@ -10,9 +10,9 @@ use tallyport_protocol::{
 };
 
 use crate::{
-    earlier_payrolls::note_a_payroll,
+    earlier_payrolls::{note_a_payroll, rest_of},
     gateway::{caller::Caller, keys::uuid},
-    harness::{ONE_SHARD, OPENING, PAY_DAY, Ran, Scratch, in_days},
+    harness::{ONE_SHARD, OPENING, PAY_DAY, Ran, Scratch, eventually, in_days},
 };
 
 fn folder(scratch: &Scratch) -> NetworkFolder {
@@ -21,11 +21,17 @@ fn folder(scratch: &Scratch) -> NetworkFolder {
 
 /// Pays 1.00 under such an id as a payroll had in format 2.
 fn pay_as_a_payroll(scratch: &Scratch, name: &str, from: &str, to: &str) {
+    pay_with_id(scratch, name, from, to, "");
+}
+
+/// The same, with an end-to-end id.
+fn pay_with_id(scratch: &Scratch, name: &str, from: &str, to: &str, end_to_end: &str) {
     let (folder, [from, to]) = (folder(scratch), [from, to].map(|it| it.parse().unwrap()));
     let AccountId { cooperative, .. } = from;
     let mut id = Name::of(name.as_ref()).note(0, 0);
     id.0[..6].copy_from_slice(&unix_ms().to_be_bytes()[2..]);
-    let action = Action::Transfer(Transfer::between(from, to, Amount(100), Purpose::Payment));
+    let transfer = Transfer::between(from, to, Amount(100), Purpose::Payment);
+    let action = Action::Transfer(Transfer { end_to_end: end_to_end.to_owned(), ..transfer });
     let request = Request::new(cooperative, Era::default().bind(id), 60_000, action);
     let credentials = folder.credentials_of([cooperative]).unwrap();
     let receipt = tokio::runtime::Runtime::new().unwrap().block_on(async {
@@ -103,6 +109,63 @@ fn a_payroll_is_found_by_its_lines_if_it_had_another_payer_or_a_key_that_nobody_
     run("may", "1:9", "2:10", &PAY_DAY).exits(0);
     run("bonus", "1:5", "2:6", &today).exits(0);
     run("wages", "1:5", "2:5", &in_days(3)).exits(0);
+}
+
+/// The earlier release has paid the second of two equal lines. The unpaid one is run on the same day, under a new name.
+#[test]
+fn the_file_of_unpaid_lines_has_the_unpaid_one_of_equal_lines_and_can_be_paid() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways --in-format 2"));
+    let cases = [
+        ("2:1", ("1:1", "A"), ("1:2", "B")),
+        ("2:2", ("1:3", ""), ("1:4", "")),
+        ("2:3", ("1:5", "A"), ("1:5", "B")),
+        ("2:4", ("1:6", ""), ("1:6", "")),
+    ];
+    cases.iter().for_each(|(to, _, (from, id))| pay_with_id(&scratch, to, from, to, id));
+    scratch.json("amend format 3", 0);
+
+    let today = in_days(0);
+    for (to, (owing, unpaid_id), (payer, paid_id)) in cases {
+        let lines = format!("{owing},{to},100,{unpaid_id}\n{payer},{to},100,{paid_id}\n");
+        fs::write(scratch.path("rent.csv"), format!("from,to,amount,end_to_end\n{lines}")).unwrap();
+        let run = |file: &str, name: &str| {
+            let arguments = scratch.payroll(file, payer, name).replace(&*PAY_DAY, &today);
+            scratch.run(&format!("{arguments} --line-by-line"))
+        };
+        let refusal = run("rent.csv", to);
+        let rest = fs::read_to_string(scratch.path(rest_of(&refusal))).unwrap();
+        assert_eq!(
+            Vec::from_iter(rest.lines().skip(1)),
+            [format!("{owing},{to},100,,{unpaid_id}")]
+        );
+        run(rest_of(&refusal), "rest").exits(0);
+        assert_eq!(scratch.balance(to).0, OPENING + 200);
+    }
+}
+
+#[test]
+fn closing_balances_date_their_keys_after_all_that_was_paid_before_a_slow_switch() {
+    let scratch = Scratch::new();
+    let dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways --in-format 2"));
+    let paid_ms = unix_ms();
+    pay_as_a_payroll(&scratch, "paid", "1:7", "2:9");
+    drop(dev);
+    let dev = scratch.dev_with_clock("--no-gateways", "-20d");
+    Ran::of(scratch.command_with_clock("amend format 3 --without-counting --timeout 60", "-20d"))
+        .exits(0);
+    drop(dev);
+
+    let _dev = scratch.dev("--no-gateways");
+    scratch.json("transfer --from 1:1=1.00 --to 2:1=1.00 --timeout 60", 0);
+    let mut since_ms = None;
+    eventually("the closing balances are written", || {
+        let export = scratch.json("archive export --balances-only --live --out closing", 0);
+        since_ms = export["closing"]["keys_since_ms"].as_u64();
+        since_ms.is_some()
+    });
+    // Block time may lag this clock a little.
+    assert!((paid_ms - 60_000..unix_ms()).contains(&since_ms.unwrap()), "{since_ms:?}");
 }
 
 /// Release 0.2.0 left nothing under the key itself. So many entries come between the key's time and the payroll.

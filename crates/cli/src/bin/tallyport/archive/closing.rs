@@ -128,7 +128,7 @@ impl Closing {
         if only.is_none() {
             let (keys, closed_ms) = (&mut self.keys, closed_ms(network, decided_ms));
             keys.closed_ms = keys.closed_ms.max(closed_ms);
-            let own_ms = ledger.switched_ms().unwrap_or(closed_ms);
+            let own_ms = ledger.keys_since_ms(closed_ms);
             keys.since_ms = keys.since_ms.max(own_ms).max(network.keys_since_ms());
             keys.tables.extend(ledger.bequest());
             keys.positions.extend(ledger.closing_positions());

@@ -9,6 +9,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap},
     ffi::OsStr,
+    path::Path,
 };
 
 use anyhow::Result;
@@ -19,14 +20,14 @@ use tallyport_client::{
     payrolls::{Name, periods},
 };
 use tallyport_protocol::{
-    AccountId, CooperativeId, Entry, Network, Once, Request, RequestKey, Side, Transfer,
+    AccountId, CooperativeId, Entry, Network, Once, Request, RequestKey, Side,
 };
 
 use super::{
-    Args,
+    Args, equal_lines,
     home::{await_pulse, with_room},
     paying::WINDOW,
-    plan::{DAY_MS, EARLIEST_MS, Plan},
+    plan::{self, DAY_MS, EARLIEST_MS, Plan},
     sheet::{Line, Sheet},
     stop::{Refusal, Stop},
 };
@@ -105,7 +106,10 @@ pub async fn check_payments(
     let (mut debits, others): (Vec<_>, Vec<_>) = debits
         .into_iter()
         .partition(|it| names.contains(&name_of(it)) && accounts.contains(&it.account));
-    debits.extend(resembling(client, sheet, others, &accounts).await?);
+    // What a payroll has left unpaid may equal what it has paid. The run that wrote such a file has made this search.
+    if !is_rest(&args.file) {
+        debits.extend(resembling(client, sheet, others, &accounts).await?);
+    }
     used.extend(debits.iter().map(name_of));
     let texts = Vec::from_iter(texts.iter().filter(|it| used.contains(&it.0)).map(|it| it.1));
     let (which, other) = match (&texts[..], &debits[..]) {
@@ -126,7 +130,7 @@ pub async fn check_payments(
     Err(Stop::Refusal(Refusal::Other(format!(
         "an earlier release has run a payroll {which}, which has made {} here.\n{}\nThis \
          release cannot go on with it. If this is that payroll, {way_on}.\nOnly if it is another \
-         occasion, give it {other}.",
+         occasion, or has only lines that were left unpaid, give it {other}.",
         count(debits.len(), "debit"),
         statement::to_table(&debits[..debits.len().min(20)], client.network().exponent()),
     ))))
@@ -230,15 +234,39 @@ async fn unpaid<'a>(
 ) -> Result<Option<Vec<&'a Line>>, Error> {
     let keys = BTreeSet::from_iter(debits.iter().map(|it| it.key));
     let found = stream::iter(keys).map(|key| find(client, key)).buffered(WINDOW);
-    let due = |it: Transfer| (it.credits, it.reference);
-    let mut paid = HashMap::<_, usize>::new();
+    let mut paid = HashMap::<_, Vec<_>>::new();
     for found in found.try_collect::<Vec<_>>().await? {
-        *paid.entry(found.and_then(|it| it.transfer().cloned()).map(due)).or_default() += 1;
+        let Some(transfer) = found.as_ref().and_then(Request::transfer) else { return Ok(None) };
+        let payment = plan::Line::new(transfer.clone());
+        paid.entry(payment.due).or_default().push(payment);
     }
-    let mut take = |it| paid.get_mut(&Some(due(it))).filter(|it| **it > 0).map(|it| *it -= 1);
-    let is_whole = sheet.as_one().ok().and_then(&mut take).is_some();
-    let rest = sheet.lines.iter().filter(|line| !is_whole && take(line.transfer()).is_none());
-    Ok(Some(rest.collect()).filter(|_| paid.values().all(|&left| left == 0)))
+    if let Some(whole) = sheet.as_one().ok().and_then(|it| paid.remove(&plan::Line::new(it).due)) {
+        return Ok((whole.len() == 1 && paid.is_empty()).then(Vec::new));
+    }
+    let lines = Vec::from_iter(sheet.lines.iter().map(|it| plan::Line::new(it.transfer())));
+    let mut equal = HashMap::<_, Vec<_>>::new();
+    lines.iter().zip(0..).for_each(|(it, number)| equal.entry(it.due).or_default().push(number));
+    let mut rest = Vec::from_iter(sheet.lines.iter().map(Some));
+    for (due, payments) in &paid {
+        let Some(group) = equal.get(due).filter(|it| it.len() >= payments.len()) else {
+            return Ok(None);
+        };
+        let alike = Vec::from_iter(group.iter().map(|&it: &usize| &lines[it]));
+        let made =
+            Vec::from_iter(payments.iter().map(|it| (it.tag, Some(&*it.transfer.end_to_end))));
+        equal_lines::pair(&alike, &made)
+            .into_iter()
+            .flatten()
+            .for_each(|it| rest[group[it]] = None);
+    }
+    Ok(Some(rest.into_iter().flatten().collect()))
+}
+
+/// Whether a file has such a name as [`write_rest`] gives. Lines may have been taken out of it since.
+fn is_rest(file: &Path) -> bool {
+    let hash =
+        file.file_name().and_then(|it| it.to_str()?.strip_prefix("unpaid-")?.strip_suffix(".csv"));
+    hash.is_some_and(|it| it.len() == 16 && it.bytes().all(|it| it.is_ascii_hexdigit()))
 }
 
 fn write_rest(session: &Session, rest: &[&Line]) -> Result<String> {

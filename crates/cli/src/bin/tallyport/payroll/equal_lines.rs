@@ -2,6 +2,7 @@
 //!
 //! Their keys only count them, so a correction that adds one can change which is the first. A key that has paid
 //! therefore goes to the line that is most like what it paid, and the other keys go to the other lines in order.
+//! Where the receipts are lost, that is known only if the name has never had another file, since no key has then changed its line.
 //!
 //! # Invariant
 //!
@@ -17,9 +18,9 @@ use super::{
     stop::Stop,
 };
 
-const UNTOLD: &str = "The file has equal lines with different end-to-end ids. Some are paid, and their \
-    receipts are not kept here to show which.\nTake out every line that the statements show paid, \
-    and give the rest a new name.";
+const UNTOLD: &str = "The unknown lines include equal ones with different end-to-end ids. Some of those are \
+    paid, and their receipts are not kept here to show which.\nNo run will send them. Pay those that \
+    the statements do not show paid as a file of their own, under a new name.";
 
 /// What a line must share with a key's payment: its payers, its end-to-end id, both or nothing.
 type Likeness = for<'a> fn(u64, Option<&'a str>) -> Option<(Option<u64>, Option<&'a str>)>;
@@ -32,45 +33,59 @@ const LIKENESSES: [Likeness; 4] = [
     |_, _| Some((None, None)),
 ];
 
-/// Each line's key. `paid` has the holders that have committed, by their keys.
-pub fn assign(plan: &Plan, paid: &HashMap<u64, Holder>) -> Result<Vec<u64>, Stop> {
-    let mut keys = Vec::from_iter(plan.lines.iter().map(|it| it.key));
-    for group in &plan.groups {
-        check_told(&Vec::from_iter(group.iter().map(|&it| &plan.lines[it])), paid)?;
-        let (mut lines, mut left) =
-            (group.clone(), Vec::from_iter(group.iter().map(|&it| keys[it])));
-        for likeness in LIKENESSES {
-            let (mut alike, mut taken) = (HashMap::<_, VecDeque<_>>::new(), HashSet::new());
-            for &number in &lines {
-                let Line { tag, transfer, .. } = &plan.lines[number];
-                if let Some(it) = likeness(*tag, Some(&transfer.end_to_end)) {
-                    alike.entry(it).or_default().push_back(number);
-                }
+/// Gives each payment the line that is most like it, by their tags and end-to-end ids, and returns that line's place if there
+/// is one left. All must be equal payments.
+pub fn pair(lines: &[&Line], paid: &[(u64, Option<&str>)]) -> Vec<Option<usize>> {
+    let (mut places, mut taken) = (vec![None; paid.len()], HashSet::new());
+    for likeness in LIKENESSES {
+        let mut alike = HashMap::<_, VecDeque<_>>::new();
+        for (place, line) in lines.iter().enumerate().filter(|it| !taken.contains(&it.0)) {
+            if let Some(it) = likeness(line.tag, Some(&line.transfer.end_to_end)) {
+                alike.entry(it).or_default().push_back(place);
             }
-            left.retain(|key| {
-                let wanted = paid.get(key).and_then(|it| likeness(it.tag, it.end_to_end()));
-                let Some(number) = wanted.and_then(|it| alike.get_mut(&it)?.pop_front()) else {
-                    return true;
-                };
-                keys[number] = *key;
-                taken.insert(number);
-                false
-            });
-            lines.retain(|it| !taken.contains(it));
         }
-        lines.into_iter().zip(left).for_each(|(number, key)| keys[number] = key);
+        for (place, &(tag, id)) in places.iter_mut().zip(paid).filter(|it| it.0.is_none()) {
+            *place = likeness(tag, id).and_then(|it| alike.get_mut(&it)?.pop_front());
+            taken.extend(*place);
+        }
     }
-    Ok(keys)
+    places
 }
 
-/// Stops if something is left to pay, and only a lost receipt could say what.
-fn check_told(group: &[&Line], paid: &HashMap<u64, Holder>) -> Result<(), Stop> {
-    let holders = Vec::from_iter(group.iter().filter_map(|it| paid.get(&it.key)));
-    let payers = HashSet::<_>::from_iter(group.iter().map(|it| it.tag));
-    let kinds = HashSet::<_>::from_iter(group.iter().map(|it| (it.tag, &it.transfer.end_to_end)));
-    let is_lost = holders.iter().any(|it| it.receipt.is_none());
-    if is_lost && holders.len() < group.len() && payers.len() < kinds.len() {
-        return Err(Stop::Obstacle("too_old", UNTOLD.to_owned()));
+/// Each line's key, unless only a lost receipt could say whether it is paid. `paid` has the holders that have committed,
+/// by their keys.
+pub fn assign(plan: &Plan, paid: &HashMap<u64, Holder>, is_only_file: bool) -> Vec<Option<u64>> {
+    let mut keys = Vec::from_iter(plan.lines.iter().map(|it| Some(it.key)));
+    for group in &plan.groups {
+        let lines = Vec::from_iter(group.iter().map(|&it| &plan.lines[it]));
+        let (mut held, mut payments, mut free) = (Vec::new(), Vec::new(), Vec::new());
+        for Line { key, tag, transfer, .. } in &lines {
+            let Some(holder) = paid.get(key) else {
+                free.push(*key);
+                continue;
+            };
+            let own = Some(&*transfer.end_to_end).filter(|_| is_only_file && holder.tag == *tag);
+            held.push(*key);
+            payments.push((holder.tag, holder.end_to_end().or(own)));
+        }
+        group.iter().for_each(|&it| keys[it] = None);
+        let payers = HashSet::<_>::from_iter(lines.iter().map(|it| it.tag));
+        let kinds =
+            HashSet::<_>::from_iter(lines.iter().map(|it| (it.tag, &it.transfer.end_to_end)));
+        let is_lost = payments.iter().any(|it| it.1.is_none());
+        if is_lost && !free.is_empty() && payers.len() < kinds.len() {
+            continue;
+        }
+        for (place, key) in pair(&lines, &payments).into_iter().flatten().zip(held) {
+            keys[group[place]] = Some(key);
+        }
+        let mut free = free.into_iter();
+        group.iter().for_each(|&it| keys[it] = keys[it].or_else(|| free.next()));
     }
-    Ok(())
+    keys
+}
+
+/// Stops a run that has ended every line which has a key, if any has none.
+pub fn check_told(keys: &[Option<u64>]) -> Result<(), Stop> {
+    if keys.contains(&None) { Err(Stop::Obstacle("too_old", UNTOLD.to_owned())) } else { Ok(()) }
 }

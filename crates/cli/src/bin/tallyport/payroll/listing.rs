@@ -4,10 +4,10 @@
 //! amount and the new. And next week's file may have all of those and one more, like a correction. So the
 //! caller must say that a file is one.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use tallyport_client::OnceRecords;
-use tallyport_protocol::{Amount, OnceRecord, OnceState, RequestKey, Void};
+use tallyport_protocol::{OnceRecord, OnceState, RequestKey, Void};
 
 use super::{
     plan::{EARLIEST_MS, LIFETIME_MS, OPENING, Plan},
@@ -19,6 +19,8 @@ pub struct Listing {
     pub opening: Option<OnceRecord>,
     /// The holders of the name's other keys.
     pub records: BTreeMap<u64, OnceRecord>,
+    /// Whether receipts show that the plan has corrected another file, with its figure exact. Release 0.3.0 took no key for that.
+    pub was_exact: bool,
     date_ms: u64,
     floor_ms: u64,
 }
@@ -27,7 +29,7 @@ impl Listing {
     pub fn new(OnceRecords { records, date_ms, floor_ms, .. }: OnceRecords) -> Self {
         let mut records = BTreeMap::from_iter(records.into_iter().map(|(key, it)| (key.line, it)));
         let opening = records.remove(&OPENING);
-        Self { opening, records, date_ms, floor_ms }
+        Self { opening, records, was_exact: false, date_ms, floor_ms }
     }
 
     /// Whether a key has paid.
@@ -45,7 +47,15 @@ impl Listing {
         self.opening.as_ref().is_some_and(|it| it.tag == plan.tag)
     }
 
-    /// Whether it does, and nothing is left to send.
+    /// Whether it does, and nothing shows that it has stood for another. Each correction leaves its figure's key,
+    /// which has its plan's tag only if this was so.
+    pub fn is_only_of(&self, plan: &Plan) -> bool {
+        let keys = HashSet::<_>::from_iter(plan.lines.iter().map(|it| it.key));
+        let mut others = self.records.iter().filter(|it| !keys.contains(it.0));
+        self.is_of(plan) && !self.was_exact && others.all(|it| it.1.tag == plan.tag)
+    }
+
+    /// Whether it stands for this plan, and nothing is left to send.
     pub fn is_finished(&self, plan: &Plan) -> bool {
         self.is_of(plan) && plan.lines.iter().all(|it| self.has_paid(it.key))
     }
@@ -71,9 +81,8 @@ impl Listing {
             let submitter = plan.occasion.employer.cooperative;
             return refuse(Refusal::Lacks(RequestKey { submitter, id: lacking.holder }.name()));
         }
-        let lines = plan.lines.iter().filter(|it| !self.has_paid(it.key));
-        let unpaid: Amount = lines.flat_map(|it| &it.transfer.credits).map(|it| it.amount).sum();
-        let is_rerun = self.is_of(plan) && self.unnoted_figure(plan).is_none();
+        let unpaid = plan.sum(|key| !self.has_paid(key));
+        let is_rerun = self.is_of(plan) && (self.was_exact || self.unnoted_figure(plan).is_none());
         match (plan.unpaid, &self.opening) {
             (Some(_), None) => refuse(Refusal::NothingToCorrect),
             (None, Some(_)) if !self.is_of(plan) => refuse(Refusal::OtherFile),

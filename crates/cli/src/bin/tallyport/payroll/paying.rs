@@ -82,6 +82,10 @@ impl Holder {
         Some(Self { id: record.holder, abort, tag: record.tag, receipt: None })
     }
 
+    fn once(&self) -> Option<&Once> {
+        self.receipt.as_ref()?.request.once.as_deref()
+    }
+
     /// The end-to-end id that it has paid with, unless its receipt is gone.
     pub fn end_to_end(&self) -> Option<&str> {
         Some(&self.receipt.as_ref()?.request.transfer()?.end_to_end)
@@ -128,7 +132,7 @@ impl<H: Home> Payer<'_, H> {
     /// Lists the name, and notes the lines that this alone shows paid.
     pub async fn list(&self, payments: &mut [Payment]) -> Result<Listing, Stop> {
         let listed = timeout(self.patience, self.home.list(self.plan.once().name)).await??;
-        let listing = Listing::new(listed);
+        let mut listing = Listing::new(listed);
         let grouped = HashSet::<_>::from_iter(self.plan.groups.iter().flatten());
         for (number, (line, payment)) in self.plan.lines.iter().zip(payments).enumerate() {
             let is_own = !grouped.contains(&number) && listing.has_paid(line.key);
@@ -139,11 +143,45 @@ impl<H: Home> Payer<'_, H> {
                 _ => Progress::Unknown,
             };
         }
+        listing.was_exact = self.was_exact(&listing).await?;
         Ok(listing)
     }
 
+    /// Whether a figure that has no key is just what was unpaid when this file took the name from another. Each opening
+    /// names the one before it, and each payment names its opening.
+    async fn was_exact(&self, listing: &Listing) -> Result<bool, Stop> {
+        let plan = self.plan;
+        let is_in_doubt = listing.is_of(plan)
+            && listing.unnoted_figure(plan).is_some()
+            && plan.unpaid > Some(plan.sum(|key| !listing.has_paid(key)));
+        let (mut next, mut own) =
+            (listing.opening.as_ref().filter(|_| is_in_doubt).map(|it| it.holder), HashSet::new());
+        loop {
+            let Some(id) = next else { return Ok(false) };
+            let Some(opening) = self.fetch(id).await? else { return Ok(false) };
+            if opening.tag != plan.tag {
+                break;
+            }
+            own.insert(id);
+            next = opening.once().and_then(|it| it.after);
+        }
+        let paid = listing.records.iter().filter(|it| listing.has_paid(*it.0));
+        let openings = stream::iter(paid).map(async |(&key, record)| {
+            let holder = self.fetch(record.holder).await?;
+            Ok::<_, Stop>((key, holder.and_then(|it| it.once()?.under)))
+        });
+        let openings: HashMap<_, _> = openings.buffer_unordered(WINDOW).try_collect().await?;
+        let was_unpaid =
+            |key| openings.get(&key).is_none_or(|it| it.is_some_and(|it| own.contains(&it)));
+        Ok(openings.values().all(Option::is_some) && plan.unpaid == Some(plan.sum(was_unpaid)))
+    }
+
     /// Gives each line its key, and notes which are unsent. Only a listing that has admitted the plan can show that.
-    async fn assign(&self, listing: &Listing, payments: &mut [Payment]) -> Result<Vec<u64>, Stop> {
+    async fn assign(
+        &self,
+        listing: &Listing,
+        payments: &mut [Payment],
+    ) -> Result<Vec<Option<u64>>, Stop> {
         let grouped = Vec::from_iter(self.plan.groups.iter().flatten().copied());
         let known = HashMap::<_, _>::from_iter(grouped.iter().filter_map(|&it| {
             let Progress::Ended(holder) = &payments[it].progress else { return None };
@@ -161,13 +199,14 @@ impl<H: Home> Payer<'_, H> {
         });
         let mut paid: HashMap<_, _> = holders.buffer_unordered(WINDOW).try_collect().await?;
         paid.retain(|_, it| it.abort.is_none());
-        let keys = equal_lines::assign(self.plan, &paid)?;
+        let keys = equal_lines::assign(self.plan, &paid, listing.is_only_of(self.plan));
         for number in grouped {
-            payments[number].progress =
-                paid.remove(&keys[number]).map_or(Progress::Unknown, Progress::Ended);
+            payments[number].progress = keys[number]
+                .and_then(|it| paid.remove(&it))
+                .map_or(Progress::Unknown, Progress::Ended);
         }
         for (payment, key) in payments.iter_mut().zip(&keys) {
-            if payment.sent.is_empty() && !listing.records.contains_key(key) {
+            if payment.sent.is_empty() && key.is_some_and(|it| !listing.records.contains_key(&it)) {
                 payment.progress = Progress::Unsent;
             }
         }
@@ -194,7 +233,9 @@ impl<H: Home> Payer<'_, H> {
             bar.reset();
             let lines = self.plan.lines.iter().zip(&keys).zip(&mut *payments);
             let paying = stream::iter(lines).map(async |((line, key), payment)| {
-                if !matches!(payment.progress, Progress::Ended(_)) {
+                if let Some(key) = key
+                    && !matches!(payment.progress, Progress::Ended(_))
+                {
                     let record = listing.records.get(key);
                     let holder = self.end_line(line, *key, record, &round, payment).await?;
                     payment.progress = Progress::Ended(self.with_receipt(holder).await?);
@@ -204,7 +245,7 @@ impl<H: Home> Payer<'_, H> {
             });
             match paying.buffer_unordered(WINDOW).try_collect().await {
                 Err(Stop::Superseded) => listing = self.list_again(payments).await?,
-                paid => return paid,
+                paid => return paid.and_then(|()| equal_lines::check_told(&keys)),
             }
         }
     }
@@ -219,8 +260,10 @@ impl<H: Home> Payer<'_, H> {
         loop {
             let earlier = listing.opening.as_ref().map(|it| (it.holder, it.tag));
             let opening = async {
+                let tag =
+                    if listing.is_only_of(self.plan) { self.plan.tag } else { !self.plan.tag };
                 if let Some(key) = listing.unnoted_figure(self.plan)
-                    && self.take(key, self.plan.tag, None).await?.is_none()
+                    && self.take(key, tag, None).await?.is_none()
                 {
                     return Ok(None);
                 }
@@ -280,8 +323,7 @@ impl<H: Home> Payer<'_, H> {
             let latest = self.with_receipt(self.holder_of(record).await?).await?;
             let (mut next, mut declines) = (Some(latest), Vec::new());
             while let Some(holder) = next.take() {
-                let once = holder.receipt.as_ref().and_then(|it| it.request.once.as_ref());
-                if let Some(earlier) = once.and_then(|it| it.after) {
+                if let Some(earlier) = holder.once().and_then(|it| it.after) {
                     next = self.fetch(earlier).await?;
                 }
                 declines.extend(holder.is_decline().then_some((holder.tag, holder)));

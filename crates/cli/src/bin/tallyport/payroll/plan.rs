@@ -48,13 +48,17 @@ pub struct Line {
     pub tag: u64,
 }
 
+impl Line {
+    /// It has no key yet.
+    pub fn new(transfer: Transfer) -> Self {
+        let due = Once::hash(&(&transfer.credits, &transfer.reference));
+        Self { due, key: OPENING, tag: Once::hash(&(due, &transfer.debits)), transfer }
+    }
+}
+
 impl Plan {
     pub fn new(occasion: Occasion, transfers: Vec<Transfer>, unpaid: Option<Amount>) -> Self {
-        let line = |transfer: Transfer| {
-            let due = Once::hash(&(&transfer.credits, &transfer.reference));
-            Line { due, key: OPENING, tag: Once::hash(&(due, &transfer.debits)), transfer }
-        };
-        let mut lines = Vec::from_iter(transfers.into_iter().map(line));
+        let mut lines = Vec::from_iter(transfers.into_iter().map(Line::new));
         let digest = |it: &Line| Once::hash(&(it.tag, &it.transfer.end_to_end));
         // Runs of one file agree on each key's transfer, however the file was sorted.
         let mut order = Vec::from_iter(lines.iter().map(digest).zip(0..));
@@ -70,6 +74,12 @@ impl Plan {
         let groups = equal.into_values().filter(differs).collect();
         let tag = Once::hash(&Vec::from_iter(order.iter().map(|it| it.0)));
         Self { occasion, lines, groups, tag, unpaid }
+    }
+
+    /// What the lines with some keys add up to.
+    pub fn sum(&self, has_key: impl Fn(u64) -> bool) -> Amount {
+        let lines = self.lines.iter().filter(|it| has_key(it.key));
+        lines.flat_map(|it| &it.transfer.credits).map(|it| it.amount).sum()
     }
 
     /// The key that a correction takes before it pays anything, to show that its figure has been exact for its file.

@@ -178,3 +178,29 @@ async fn an_unchanged_file_takes_no_figure_that_was_never_exact() {
     };
     world.during(story).await;
 }
+
+/// Release 0.3.0 took no key for a correction's figure.
+#[tokio::test(start_paused = true)]
+async fn a_correction_that_left_no_figure_runs_again_with_its_own_and_no_other() {
+    for is_whole in [false, true] {
+        let (world, lines) = (World::calm(), ["2:1", "2:2", "2:3"].map(wage));
+        let (office, wages) = (Office::new(&world), file(&lines, true));
+        let story = async {
+            assert!(office.run(&file(&lines[..1], true)).await);
+            if !is_whole {
+                world.change(lines[2].1, AccountChange::Freeze);
+            }
+            for _ in 0..2 {
+                assert!(office.run_bare(&wages, false).await.is_ok());
+            }
+            if !is_whole {
+                world.change(lines[2].1, AccountChange::Unfreeze);
+            }
+            for (unpaid, is_taken) in [(30, false), (15, false), (20, true), (20, true)] {
+                assert_eq!(office.run(&correction(&wages, unpaid)).await, is_taken, "{unpaid}");
+            }
+        };
+        world.during(story).await;
+        assert_eq!(lines.map(|it| world.credits(it.1).len()), [1; 3]);
+    }
+}

@@ -2,10 +2,11 @@
 
 use std::time::Duration;
 
-use tallyport_protocol::{AccountId, Amount, ShardId};
+use tallyport_known_issue::known_issue;
+use tallyport_protocol::{AccountChange, AccountId, Amount, ShardId};
 use tokio::time::sleep;
 
-use super::{File, Office, correction, file, world::World};
+use super::{File, Office, Stop, correction, file, world::World};
 
 const PAYEE: AccountId = AccountId::new(1, 1);
 
@@ -70,5 +71,69 @@ async fn two_runs_of_a_correction_agree_on_each_lines_key_although_one_saw_a_hol
             let payers = Vec::from_iter(paid(&world).into_iter().map(|it| it.0));
             assert_eq!(payers, [first.min(second), first.max(second)]);
         }
+    }
+}
+
+/// Leaves one of two lines of member 1 paid and the other declined, and then gives that member funds.
+async fn pay_half(office: &Office<'_>, file: &File) {
+    let balance = Amount(985);
+    let other = super::file(&[(AccountId::new(0, 1), AccountId::new(1, 9), balance)], true);
+    assert!(office.run(&File { employer: AccountId::new(0, 9), ..other }).await);
+    assert!(!office.run(file).await);
+    assert_eq!(paid(office.world).len(), 1);
+    let funds = super::file(&[(AccountId::new(0, 8), AccountId::new(0, 1), Amount(50))], true);
+    assert!(office.run(&File { employer: AccountId::new(0, 8), ..funds }).await);
+}
+
+/// A figure does not make it another file.
+#[tokio::test(start_paused = true)]
+async fn an_unchanged_file_needs_no_receipts_to_finish_its_equal_lines() {
+    for number in 0..16 {
+        let (world, [a, b]) = (World::calm(), ["A", "B"].map(|it| format!("{number}-{it}")));
+        let (office, both) = (Office::new(&world), rents(&[(1, &a), (1, &b)]));
+        let story = async {
+            pay_half(&office, &both).await;
+            world.lose_receipts();
+            let again = if number % 2 == 0 { both.clone() } else { correction(&both, 10) };
+            assert!(office.run_bare(&again, true).await.is_ok());
+        };
+        world.during(story).await;
+        assert_eq!(paid(&world), [(1, a), (1, b)]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn equal_lines_that_only_a_lost_receipt_tells_apart_hold_up_no_other_line() {
+    let (world, other) = (World::calm(), AccountId::new(1, 2));
+    let (office, mut more) = (Office::new(&world), rents(&[(1, "A"), (1, "B")]));
+    more.lines.push((AccountId::new(0, 1), other, Amount(5)));
+    let story = async {
+        assert!(office.run(&rents(&[(1, "A")])).await);
+        world.lose_receipts();
+        for file in [correction(&more, 15), correction(&more, 15), correction(&more, 10), more] {
+            let ended = office.run_bare(&file, true).await;
+            assert!(matches!(ended, Err(Stop::Obstacle("too_old", _))));
+            assert_eq!((paid(&world).len(), world.credits(other).len()), (1, 1));
+        }
+    };
+    world.during(story).await;
+}
+
+#[tokio::test(start_paused = true)]
+#[known_issue(W160)]
+async fn a_correction_that_left_no_figure_repeats_no_id_once_the_receipts_are_lost() {
+    for number in 0..16 {
+        let (world, [old, new]) = (World::calm(), ["A", "B"].map(|it| format!("{number}-{it}")));
+        let (office, both) = (Office::new(&world), rents(&[(1, &old), (1, &new)]));
+        let story = async {
+            assert!(office.run(&rents(&[(1, &old)])).await);
+            world.change(PAYEE, AccountChange::Freeze);
+            assert!(office.run_bare(&both, false).await.is_ok());
+            world.change(PAYEE, AccountChange::Unfreeze);
+            world.lose_receipts();
+            _ = office.run_bare(&both, true).await;
+        };
+        world.during(story).await;
+        assert!(paid(&world).iter().filter(|it| it.1 == old).count() == 1);
     }
 }

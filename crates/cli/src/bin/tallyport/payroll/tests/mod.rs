@@ -115,6 +115,20 @@ impl<'a> Office<'a> {
         listed.is_ok_and(|it| it.admit(plan).is_ok())
     }
 
+    /// Runs a file with `--retry-declined`, and expects no receipts. Unless `is_checked`, a changed file needs no figure
+    /// and leaves none, so the ledger is as after a correction of release 0.3.0.
+    async fn run_bare(&self, file: &File, is_checked: bool) -> Result<(), Stop> {
+        let (plan, link) =
+            (file.plan(self.date_ms), Link::new(self.world, file.employer.cooperative, 0));
+        let payer = Payer { home: &link, plan: &plan, patience: PATIENCE };
+        let mut payments = vec![super::Payment::default(); plan.lines.len()];
+        let listing = payer.list(&mut payments).await?;
+        if is_checked {
+            listing.admit(&plan)?;
+        }
+        payer.pay(listing, &mut payments, true, &ProgressBar::hidden()).await
+    }
+
     /// Returns whether the run, without `--retry-declined`, exits 1.
     async fn reports_a_decline(&self, file: &File) -> bool {
         let before = self.declines.borrow().len();

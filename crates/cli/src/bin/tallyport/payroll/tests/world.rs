@@ -48,6 +48,8 @@ pub struct World {
     pub has_cancellations: bool,
     /// How long the transfers of some payers take to reach a block.
     pub delays: RefCell<BTreeMap<AccountId, Duration>>,
+    /// The ids whose receipts no run can get, as on a successor network.
+    lost: RefCell<BTreeSet<RequestKey>>,
     state: RefCell<State>,
     resumes: watch::Sender<()>,
 }
@@ -134,6 +136,7 @@ impl World {
             has_lapses: false,
             has_cancellations: false,
             delays: RefCell::default(),
+            lost: RefCell::default(),
             state,
             resumes: watch::Sender::new(()),
         };
@@ -200,6 +203,11 @@ impl World {
         state.barred.clear();
         state.waiting.clear();
         self.resumes.send_replace(());
+    }
+
+    /// Keeps the once-keys' records, and gives no run a receipt of anything so far.
+    pub fn lose_receipts(&self) {
+        self.lost.replace(self.state.borrow().receipts.keys().copied().collect());
     }
 
     /// The transfers that have credited an account.
@@ -550,7 +558,8 @@ impl Home for Link<'_> {
     }
 
     async fn receipt(&self, id: RequestId) -> Result<Option<Receipt>, Error> {
-        Ok(self.await_answer(RequestKey { submitter: self.cooperative, id }).await)
+        let key = RequestKey { submitter: self.cooperative, id };
+        Ok(self.await_answer(key).await.filter(|_| !self.world.lost.borrow().contains(&key)))
     }
 
     async fn settle(&self, signed: SignedRequest) -> Result<Option<Receipt>, Error> {
