@@ -10,6 +10,9 @@
 
 **Fix.** The search answers 200 `unknown`, with `network_opened_ms`, as the `POST` does. It shows no legs and no id, since the record has no body and proves no outcome to a caller.
 
+**What the first fix missed.** It covered only undated keys. A second independent test found the same 503 for a predecessor's dated key and for its id, which take another path.
+That path now answers 200 `unknown` too, by the change that made it do so for a pruned transfer.
+
 **Cost.** None.
 
-**Test.** `test_an_inherited_key_is_found_with_an_unknown_outcome` failed without the fix.
+**Test.** `test_an_inherited_key_is_found_with_an_unknown_outcome` failed without the fix. `test_a_predecessors_dated_key_and_its_id_have_an_unknown_outcome` covers the other path.

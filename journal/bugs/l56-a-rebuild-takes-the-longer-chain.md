@@ -1,6 +1,6 @@
 # L56. A rebuild took the longer of two chains in one term
 
-**Status.** Fixed, wherever anything that the rebuild can see shows the other chain.
+**Status.** Fixed, wherever a store or a receipt shows a decision of the other chain, and some store has the rebuilt chain's segment in its place.
 
 **Found by** a check of the fault model's limits, by a language model.
 
@@ -26,3 +26,20 @@
 
 **Tests.** `a_longer_chain_is_not_taken_while_a_store_shows_another` failed without the fix. `with_the_stores_of_the_misled_a_rebuild_finds_the_fork` makes the fork with replicas, and replaces a test that asserted the loss.
 No test has running replicas or receipts as the only sign of a fork.
+
+## What the first fix missed
+
+A second independent test found two faults, with one cause: only blocks in the backups were compared, and a backup has only the latest.
+
+- In a running term, a fork passed if the longer chain's backup began after the other's last block. The rebuild was given the other chain's receipt or store, and undid 500.00.
+- In a term that had ended, a store that was only stale was called a possible fork.
+
+Each header counts the decisions so far, and the rebuilt catalog names the segment of each decision. So the rebuild and `archive resume` now [read the segments](../../crates/cli/src/bin/tallyport/archive/ancestry.rs) in the place of each witness.
+The witnesses are the receipts, the replicas' latest blocks, and each store's latest block, last segment and copies of an open segment. Two blocks that claim one decision's number are a fork, whatever their heights.
+If no store has the segment, a witness's decision must still lie within the dates that the catalog gives. A store of an ended term is doubted only if its last decision could not be compared.
+
+**Cost.** For each store, one more segment and the copies of the open one are read and proved. So are up to two segments for each witness. The time was not measured.
+
+**What is left.** A running replica shows only its latest header. If that block decides nothing, and both chains had equally many decisions at its height, the rebuild cannot see the fork. That replica's store shows it, to the rebuild or to its operator's `archive resume`.
+
+The last four tests in [rivals.rs](../../crates/cli/tests/end_to_end/archive/way_back/rivals.rs) cover this.

@@ -83,7 +83,7 @@ pub use self::{
     lookup::{Lookup, MAX_SEGMENTS_PER_LOOKUP},
     pieces::{Piece, Progress},
     sources::Reach,
-    unended::{has_unended, last_unended, prune_unended},
+    unended::{has_unended, last_unended, prune_unended, unended_blocks},
     writer::read_replaceable,
 };
 use self::{bookmarks::Bookmarks, holdings::Holdings, sources::Caches};

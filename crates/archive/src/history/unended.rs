@@ -113,9 +113,7 @@ pub async fn has_unended(
     let (network, shard, number) = (archive.network(), archive.shard(), open.last_segment());
     for index in 0..REPLICAS as u8 {
         let blocks = Unended::of(archive, index).blocks(number, &open.decisions).await?;
-        let mut batch = SignatureBatch::default();
-        if blocks.iter().all(|it| it.check(network, shard, &mut batch).is_ok()) && batch.verify(rng)
-        {
+        if are_proved(archive, &blocks, rng) {
             let mut sum = Summary::empty(number, open.decisions.start);
             blocks.iter().for_each(|it| sum.add(network, shard, Filed::of(it)));
             if sum == *open {
@@ -124,6 +122,27 @@ pub async fn has_unended(
         }
     }
     Ok(false)
+}
+
+/// The blocks of each replica's copy in this store, if they are proved.
+pub async fn unended_blocks(
+    archive: &Archive,
+    rng: &mut impl CryptoRng,
+) -> Result<Vec<Vec<BlockDecisions>>, StoreFailure> {
+    let mut copies = Vec::new();
+    for index in 0..REPLICAS as u8 {
+        let copy = Unended::of(archive, index);
+        let Some(number) = copy.number().await? else { continue };
+        let blocks = copy.blocks(number, &(0..u64::MAX)).await?;
+        copies.extend(are_proved(archive, &blocks, rng).then_some(blocks));
+    }
+    Ok(copies)
+}
+
+fn are_proved(archive: &Archive, blocks: &[BlockDecisions], rng: &mut impl CryptoRng) -> bool {
+    let (network, shard, mut batch) =
+        (archive.network(), archive.shard(), SignatureBatch::default());
+    blocks.iter().all(|it| it.check(network, shard, &mut batch).is_ok()) && batch.verify(rng)
 }
 
 /// The last block that any replica's copy in this store proves, of this segment or a later one.

@@ -113,7 +113,7 @@ impl Store for Watched {
         if self.fails_syncs.load(Relaxed) {
             return ready(Err(StoreFailure::Failed("I/O error".into()))).boxed();
         }
-        self.inner.sync(name)
+        self.unless_down(self.inner.sync(name))
     }
 
     fn delete(&self, name: &str) -> Reply<()> {

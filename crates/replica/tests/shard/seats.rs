@@ -794,12 +794,13 @@ async fn with_the_stores_of_the_misled_a_rebuild_finds_the_fork() {
     let archive = |store| Archive::new(Arc::clone(store), network.clone(), SHARD);
     let doubts = async |archives: &[Archive]| {
         let findings = Findings::of(archives, &mut StdRng::seed_from_u64(0)).await.unwrap();
-        let fork = findings.lineage.fork(findings.rebuilt.as_ref().unwrap().ledger.header());
-        fork.is_some() || findings.unlinked(&network).is_some()
+        let tip = findings.rebuilt.as_ref().unwrap().ledger.header();
+        (findings.lineage.fork(tip).is_some(), findings.unlinked(tip, &network).len())
     };
-    assert!(doubts(&[archive(&theirs), archive(ours)]).await);
-    assert!(doubts(&[archive(ours), archive(&theirs)]).await);
-    assert!(!doubts(&[archive(ours), archive(ours)]).await);
+    for archives in [[archive(&theirs), archive(ours)], [archive(ours), archive(&theirs)]] {
+        assert_eq!(doubts(&archives).await, (true, 0));
+    }
+    assert_eq!(doubts(&[archive(ours), archive(ours)]).await, (false, 0));
 }
 
 /// The fork may have been a true one, whose commits the replica has just given up.

@@ -1,5 +1,6 @@
 //! The runbook's ways back from the archive's backup, with the runbook's own commands.
 
+mod added;
 mod last_resort;
 mod reading;
 mod rivals;

@@ -36,7 +36,7 @@ use tallyport_protocol::{Certificate, Certified, decode, format, wire::MAX_SNAPS
 pub use self::{
     installing::{Installer, Purpose},
     lineage::Lineage,
-    rebuilding::{Backup, Findings, Rebuilt, has_had_cooperatives},
+    rebuilding::{Backup, Findings, Rebuilt, has_had_cooperatives, may_never_have_started},
 };
 pub(crate) use self::{
     looking::{Found, Look, Trace},

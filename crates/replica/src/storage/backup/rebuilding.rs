@@ -6,6 +6,7 @@
 //!
 //! An added shard's genesis follows from its amendment, so a backup of that has an empty snapshot. It stands in
 //! for the shard only until a cooperative has lived there, since its money would be lost without a trace.
+//! The exception is a shard that [may never have started](may_never_have_started).
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -73,7 +74,7 @@ pub struct Findings {
 }
 
 impl Rebuilt {
-    /// The state of a shard that was added, before its first block, unless it has had a cooperative.
+    /// The state of a shard that was added, before its first block, unless it must have gone on with a cooperative.
     pub fn of_added_shard(network: &Arc<Network>, shard: ShardId) -> Option<Self> {
         let ledger = added_genesis(network, shard)?;
         let begun = ledger.catalog().summaries().next_back()?.clone();
@@ -89,8 +90,21 @@ pub fn has_had_cooperatives(network: &Network, shard: ShardId) -> bool {
     all.any(|it| network.has_lived_on(shard, it))
 }
 
+/// Whether the amendments allow that no block of an added shard has known its cooperatives. They cannot prove it.
+///
+/// A move needs a block of the shard. A resume before an admission has used a genesis, and may have left its file.
+pub fn may_never_have_started(network: &Network, shard: ShardId) -> bool {
+    let resumed = network.resumes(shard).next().map_or(u32::MAX, |it| it.0);
+    let all = (0..network.manifest().cooperatives.len() as u32).map(CooperativeId);
+    let mut own = all.filter(|&it| network.has_lived_on(shard, it));
+    network.addition_of(shard).is_some()
+        && network.is_halted(shard)
+        && own.all(|it| matches!(network.stays(it), [only] if only.epoch < resumed))
+}
+
 fn added_genesis(network: &Arc<Network>, shard: ShardId) -> Option<Ledger> {
-    network.addition_of(shard).filter(|_| !has_had_cooperatives(network, shard))?;
+    let stands_in = !has_had_cooperatives(network, shard) || may_never_have_started(network, shard);
+    network.addition_of(shard).filter(|_| stands_in)?;
     Ledger::genesis(network.clone(), shard, None).ok()
 }
 
@@ -164,14 +178,17 @@ impl Findings {
         Ok(findings)
     }
 
-    /// The latest block of a store that may be on another chain than the rebuilt state, though no block shows a fork.
+    /// The latest block of each store.
+    pub fn tips(&self) -> impl Iterator<Item = &Header> {
+        self.tips.values()
+    }
+
+    /// Those that may be on another chain than the rebuilt `tip`, as far as the backups show.
     /// That takes a term which has ended, since two liars and a retired key can prolong it.
-    pub fn unlinked(&self, network: &Network) -> Option<&Header> {
-        let tip = self.rebuilt.as_ref()?.ledger.header();
+    pub fn unlinked(&self, tip: &Header, network: &Network) -> Vec<&Header> {
         let (reached, is_over) = (Rank::of(tip), term::is_over(tip, network));
         let is_behind = |it: &&Header| Rank::of(it).term == reached.term && it.height < tip.height;
-        let mut earlier = self.tips.values().filter(is_behind);
-        earlier.find(|it| is_over && !self.lineage.links(it, tip))
+        self.tips().filter(is_behind).filter(|it| is_over && !self.lineage.links(it, tip)).collect()
     }
 
     /// The spoiled objects that may have been of a block after this one. A head names no block.

@@ -1,5 +1,6 @@
 //! `tallyport archive`: what an operator or an auditor does with an object store.
 
+mod ancestry;
 mod closing;
 mod destination;
 mod export;

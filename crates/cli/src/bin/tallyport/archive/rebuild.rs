@@ -36,9 +36,10 @@ use tallyport_archive::{
 use tallyport_client::PULSE_PATIENCE;
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{Header, Network, Receipt, ShardId, format, term::Rank};
-use tallyport_replica::backup::{Findings, Rebuilt, has_had_cooperatives};
+use tallyport_replica::backup::{Findings, Rebuilt, has_had_cooperatives, may_never_have_started};
 
 use super::{
+    ancestry::Ancestry,
     date,
     source::{Running, existing_shards, named, open_store},
     walk::{self, Pruned},
@@ -66,6 +67,9 @@ pub struct Args {
     /// Go on although a replica has been shown a later block, which it lacks. That block's commits will be reversed
     #[arg(long)]
     accept_loss: bool,
+    /// State that this added shard never made a block, although a cooperative was admitted to it. If it did, all that it decided is reversed
+    #[arg(long, value_name = "SHARD")]
+    never_started: Vec<u16>,
     /// The folder for SHARD.backup, which its operators resume from
     #[arg(long, value_name = "FOLDER")]
     out: PathBuf,
@@ -86,6 +90,9 @@ pub async fn run(args: Args) -> Result<Answer> {
     let session = Session::open(&args.session)?;
     session.folder.follow()?;
     let shards = existing_shards(&session, &args.shard)?;
+    let is_unstarted = |it: ShardId| args.never_started.contains(&it.0);
+    // Any other has nothing to lose.
+    let is_inhabited = |it| has_had_cooperatives(session.network(), it) && !is_unstarted(it);
     let locations = args.archive.iter().map(|location| Some(location.as_str()));
     let locations = locations.chain(args.archive.is_empty().then_some(None));
     let stores = locations.map(|it| open_store(&session, it)).collect::<Result<Vec<_>>>()?;
@@ -99,19 +106,24 @@ pub async fn run(args: Args) -> Result<Answer> {
             absent.extend(is_empty(&archive).await?.then_some(shard));
         }
         vanished.retain(|it| absent.contains(it));
-        // A shard that has had no cooperative has nothing to lose by a mistyped location.
-        let mut inhabited = shards.clone();
-        inhabited.retain(|&it| has_had_cooperatives(session.network(), it));
-        absent.retain(|it| inhabited.contains(it));
-        if let Some(location) = args.archive.get(place).filter(|_| !absent.is_empty()) {
-            check_location(location, &absent, &inhabited)?;
+        if let Some(location) = args.archive.get(place)
+            && absent.iter().any(|&it| is_inhabited(it))
+        {
+            check_location(location, &absent, &shards)?;
         }
     }
     session.folder.save_amendments().unwrap_or_else(warn);
     let credentials = session.auditor_credentials()?;
     let network = session.network();
+    for shard in args.never_started.iter().copied().map(ShardId) {
+        ensure!(
+            vanished.contains(&shard) && may_never_have_started(network, shard),
+            "--never-started {shard} needs a --shard that was added and is halted, that no store has any of, \
+             and that no cooperative has moved to or from, or joined since a resume"
+        );
+    }
     // A halted shard that is lost for good holds no other back. Any later resume of it is held against this one.
-    vanished.retain(|&it| network.is_halted(it));
+    vanished.retain(|&it| network.is_halted(it) && !is_unstarted(it));
     if vanished == shards {
         vanished.clear();
     }
@@ -124,29 +136,39 @@ pub async fn run(args: Args) -> Result<Answer> {
         let archives = Vec::from_iter(stores.iter().map(archive));
         let mut findings = Findings::of(&archives, &mut rand::rng()).await?;
         findings.spoiled.iter().for_each(|name| warn(format!("{name} is spoiled")));
-        traces.extend(findings.unlinked(network).map(|Header { height, .. }| {
-            format!(
-                "One store of shard {shard} ends at block {height}, and nothing shows that the other stores continue it. \
-                 A retired key may have made either chain. {ONE_CHAIN}"
-            )
-        }));
         let genesis = || Rebuilt::of_added_shard(network.latest(), shard);
-        let Some(rebuilt) = findings.rebuilt.take().or_else(genesis) else {
-            return Ok(refusal(&[format!("No store has a sound snapshot of shard {shard}.")]));
+        let Some(rebuilt) =
+            findings.rebuilt.take().or_else(|| genesis().filter(|_| !is_inhabited(shard)))
+        else {
+            let mut reasons = vec![format!("No store has a sound snapshot of shard {shard}.")];
+            reasons.extend(may_never_have_started(network, shard).then(|| {
+                format!(
+                    "If all of its operators and cooperatives confirm that it never made a block, give --never-started {shard}."
+                )
+            }));
+            return Ok(refusal(&reasons));
         };
         let reached @ Rank { height, .. } = Rank::of(rebuilt.ledger.header());
         let if_later = |block: Option<Rank>| block.filter(|&it| it > reached).map(|it| it.height);
         let mut spoiled = Vec::from_iter(findings.spoiled_beyond(height).cloned());
         let proofs = receipts.iter().flat_map(|receipt| &receipt.proofs);
-        let headers = proofs.map(|proof| &proof.finality.certified.header);
-        let headers = headers.filter(|it| it.shard == shard);
+        let proofs = proofs.map(|it| &it.finality).filter(|it| it.header().shard == shard);
+        let headers = proofs.clone().map(|it| &it.certified.header);
         let old =
             network.manifest().resumes.iter().filter(|it| it.shard == shard).map(|it| it.height);
         let resumed = network.resumes(shard).map(|(_, it)| it.height).chain(old).max();
         let (holders, learners) = witnesses::ask(network.latest(), &credentials, shard).await;
         let tips = holders.tips.values().chain(learners.tips.values());
-        tips.chain(headers.clone()).for_each(|it| findings.lineage.add(it));
-        traces.extend(findings.lineage.fork(rebuilt.ledger.header()).map(|height| {
+        let mut tips = Vec::from_iter(tips.chain(findings.tips()).cloned());
+        tips.extend(headers.clone().cloned());
+        let paid = Vec::from_iter(proofs.map(|it| it.header().clone()));
+        let ancestry =
+            Ancestry::of(&archives, &rebuilt.ledger, &mut findings.lineage, &tips, &paid).await?;
+        if ancestry.fork.is_none() {
+            let unlinked = findings.unlinked(rebuilt.ledger.header(), network);
+            traces.extend(doubt(&archives, &rebuilt, &ancestry, unlinked).await?);
+        }
+        traces.extend(ancestry.fork.map(|height| {
             format!(
                 "Shard {shard} has forked: the stores, replicas and receipts have two final blocks {height}. {ONE_CHAIN}"
             )
@@ -248,6 +270,30 @@ pub async fn run(args: Args) -> Result<Answer> {
         "These stores have nothing of {}, which stays halted. If another store has any of it, rebuild again with that one first.",
         named(&vanished)
     )))
+}
+
+/// The first of these stores' last blocks whose decisions could not be compared with the rebuilt chain's, in words.
+async fn doubt(
+    archives: &[Archive],
+    rebuilt: &Rebuilt,
+    ancestry: &Ancestry,
+    mut unlinked: Vec<&Header>,
+) -> Result<Option<String>, StoreFailure> {
+    unlinked.retain(|it| !ancestry.has_compared(it));
+    let is_in_begun = |it: &&Header| rebuilt.begun.decisions.contains(&(it.decided - 1));
+    for archive in archives {
+        if unlinked.iter().any(is_in_begun)
+            && has_unended(archive, &rebuilt.begun, &mut rand::rng()).await?
+        {
+            unlinked.retain(|it| !is_in_begun(it));
+        }
+    }
+    Ok(unlinked.first().map(|Header { shard, height, .. }| {
+        format!(
+            "One store of shard {shard} ends at block {height}, and nothing shows that the other stores continue it. \
+             If it has only been down since then, leave it out. Otherwise a retired key may have made either chain. {ONE_CHAIN}"
+        )
+    }))
 }
 
 /// Whether a store has no block of the shard, sound or not.

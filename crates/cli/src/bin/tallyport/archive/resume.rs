@@ -31,7 +31,7 @@ use tallyport_replica::{
     backup::{Backup, Findings, Purpose},
 };
 
-use super::{date, rebuild::last_in_segments, source::open_location};
+use super::{ancestry::Ancestry, date, rebuild::last_in_segments, source::open_location};
 use crate::{
     answer::{Answer, Verdict, keyword, warn},
     layout::count,
@@ -221,7 +221,10 @@ pub async fn run(Args { file, dir, accept_loss_after }: Args) -> Result<Answer> 
     for (id, disk) in held.iter().zip(&disks) {
         let mut findings = findings(disk.archive()).await?;
         backup.add_to(&mut findings.lineage);
-        if let Some(fork) = findings.lineage.fork(ledger.header()) {
+        let (archives, tips) =
+            (slice::from_ref(disk.archive()), Vec::from_iter(findings.tips().cloned()));
+        let ancestry = Ancestry::of(archives, &ledger, &mut findings.lineage, &tips, &[]).await?;
+        if let Some(fork) = ancestry.fork {
             let why = format!(
                 "replica {id}'s archive and {name} have different blocks {fork}, so the shard has forked. \
                  If the file's chain is the true one, move that archive away, and keep it"
@@ -229,8 +232,7 @@ pub async fn run(Args { file, dir, accept_loss_after }: Args) -> Result<Answer> 
             return Ok(Answer::error(Verdict::Negative, why));
         }
         let mut spoiled = Vec::from_iter(findings.spoiled_beyond(height).cloned());
-        let in_segments =
-            last_in_segments(slice::from_ref(disk.archive()), &ledger, &mut spoiled).await?;
+        let in_segments = last_in_segments(archives, &ledger, &mut spoiled).await?;
         let latest = findings.latest.as_ref().map(Rank::of).max(in_segments);
         if let Some(Rank { height: latest, .. }) =
             latest.filter(|&it| it > Rank::of(ledger.header()))

@@ -1,11 +1,12 @@
 //! A rebuild takes no genesis, no rival chain and no overtaken block for a shard's last state.
 
-use std::fs;
+use std::{fs, ops::Range};
 
-use tallyport_protocol::ShardId;
+use rand::{SeedableRng, rngs::StdRng};
+use tallyport_protocol::{RequestId, ShardId, catalog::SEGMENT_AGE_MS};
 
 use super::{Past, Scratch, days_ago, refused, transfer, wait_for_backup};
-use crate::harness::ONE_SHARD;
+use crate::{archive::past::DAY_MS, harness::ONE_SHARD};
 
 #[test]
 fn an_added_shard_that_has_had_a_cooperative_does_not_go_back_to_its_genesis() {
@@ -92,4 +93,79 @@ fn a_later_commit_in_the_copy_of_an_open_segment_refuses_the_way_back() {
     scratch.shell("rm -r tallyport-dev/replicas/*/data").exits(0);
     let resume = scratch.run("archive resume rebuilt/0.backup --accept-loss-after 2");
     resume.exits(1).says("archive has block 3");
+}
+
+/// The store `own` ends at block 4. The store `other` has a snapshot of block 10, of a chain that `parts` from it after block 2, or not.
+fn long_apart(scratch: &Scratch, parts: bool) {
+    let (folder, start_ms) = (scratch.create(), days_ago(9));
+    let mut other = Past::of(folder.clone(), 0);
+    let mut own = Past::of(folder, 0);
+    let pay = |past: &mut Past, days: Range<u64>, amount| {
+        for day_ms in days.map(|it| start_ms + it * DAY_MS) {
+            for time_ms in [day_ms, day_ms + SEGMENT_AGE_MS] {
+                past.id = Some(RequestId::new(time_ms, &mut StdRng::seed_from_u64(0)));
+                past.block(time_ms, [transfer("1:1", &["2:1"], amount, "")]);
+            }
+        }
+    };
+    pay(&mut own, 0..1, 1);
+    pay(&mut own, 1..2, if parts { 500 } else { 1 });
+    own.snapshot();
+    scratch.shell("mv tallyport-dev/archive own").exits(0);
+    pay(&mut other, 0..5, 1);
+    other.snapshot();
+    scratch.shell("mv tallyport-dev/archive other; rm -r tallyport-dev/replicas/*/data").exits(0);
+}
+
+const FROM_BOTH: &str =
+    "archive rebuild --shard 0 --out rebuilt --json --archive own --archive other";
+
+/// Enacts a resume from `other`, after which no block is made.
+fn end_the_term(scratch: &Scratch) {
+    scratch.json("archive rebuild --shard 0 --out rebuilt --archive other", 0);
+    scratch.json("archive resume rebuilt/0.backup --accept-loss-after 10", 0);
+    scratch.run("amend --timeout 1 resume rebuilt/0.backup");
+    assert_eq!(scratch.json("amend --timeout 1 show", 0)["epoch"], 1);
+}
+
+#[test]
+fn a_fork_from_before_the_longer_chains_backup_is_found_in_the_segments() {
+    let scratch = Scratch::new();
+    long_apart(&scratch, true);
+    refused(scratch.run(FROM_BOTH), "two final blocks 3");
+}
+
+#[test]
+fn a_store_that_is_only_stale_is_no_fork_in_a_term_that_has_ended() {
+    let scratch = Scratch::new();
+    long_apart(&scratch, false);
+    end_the_term(&scratch);
+    assert_eq!(scratch.run(FROM_BOTH).exits(0).json()["shards"][0]["height"], 10);
+}
+
+#[test]
+fn a_store_that_no_segment_links_to_an_ended_term_refuses_the_way_back() {
+    let scratch = Scratch::new();
+    long_apart(&scratch, true);
+    end_the_term(&scratch);
+    refused(scratch.run(FROM_BOTH), "two final blocks 3");
+    scratch.shell("rm -r other/*/0/segments").exits(0);
+    refused(scratch.run(FROM_BOTH), "nothing shows that");
+}
+
+#[test]
+fn an_operator_whose_store_ends_on_another_chain_long_before_the_file_does_not_resume() {
+    let scratch = Scratch::new();
+    let folder = scratch.create();
+    let mut own = Past::of(folder.clone(), 0);
+    own.pay_at([days_ago(9)]);
+    own.snapshot();
+    scratch.shell("mv tallyport-dev/archive own").exits(0);
+    let mut other = Past::of(folder, 0);
+    other.pay_at([8, 7, 6].map(days_ago));
+    other.snapshot();
+    scratch.json("archive rebuild --shard 0 --out rebuilt", 0);
+    scratch.shell("cd tallyport-dev; rm -r replicas/*/data archive; mv ../own archive").exits(0);
+    let resume = scratch.run("archive resume rebuilt/0.backup --accept-loss-after 6");
+    resume.exits(1).says("has forked");
 }
