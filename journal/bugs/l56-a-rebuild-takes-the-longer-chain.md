@@ -1,6 +1,6 @@
 # L56. A rebuild took the longer of two chains in one term
 
-**Status.** Fixed, wherever a store or a receipt shows a decision of the other chain, and some store has the rebuilt chain's segment in its place.
+**Status.** Fixed, unless no store has the rebuilt chain's segment in the place of the other chain's decisions, and the catalog's dates allow them.
 
 **Found by** a check of the fault model's limits, by a language model.
 
@@ -25,7 +25,7 @@
 **What is left.** A rebuild that is given only the false chain's stores, reaches no replica of the true one and has none of its receipts, sees one chain. It is then a backup that lacks commits, which the runbook's step 4 asks the cooperatives about.
 
 **Tests.** `a_longer_chain_is_not_taken_while_a_store_shows_another` failed without the fix. `with_the_stores_of_the_misled_a_rebuild_finds_the_fork` makes the fork with replicas, and replaces a test that asserted the loss.
-No test has running replicas or receipts as the only sign of a fork.
+No test has a receipt as the only sign of a fork.
 
 ## What the first fix missed
 
@@ -40,6 +40,6 @@ If no store has the segment, a witness's decision must still lie within the date
 
 **Cost.** For each store, one more segment and the copies of the open one are read and proved. So are up to two segments for each witness. The time was not measured.
 
-**What is left.** A running replica shows only its latest header. If that block decides nothing, and both chains had equally many decisions at its height, the rebuild cannot see the fork. That replica's store shows it, to the rebuild or to its operator's `archive resume`.
+A running replica shows only its latest header, which counts decisions and does not name them. So the rebuild refuses if that block is in none of its stores. The operator of a replica that is long behind must then give its store, or stop it.
 
-The last four tests in [rivals.rs](../../crates/cli/tests/end_to_end/archive/way_back/rivals.rs) cover this.
+The last five tests in [rivals.rs](../../crates/cli/tests/end_to_end/archive/way_back/rivals.rs) cover this.

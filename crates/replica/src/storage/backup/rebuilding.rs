@@ -191,6 +191,16 @@ impl Findings {
         self.tips().filter(is_behind).filter(|it| is_over && !self.lineage.links(it, tip)).collect()
     }
 
+    /// Whether a block before `tip` in its term follows decisions that no store shows. A header alone does not say which they were.
+    pub fn is_unbacked(&self, block: &Header, tip: &Header) -> bool {
+        let shows = |stored: &Header| {
+            self.lineage.links(block, stored)
+                || (stored.decided == block.decided && self.lineage.links(stored, block))
+        };
+        let is_behind = Rank::of(block).term == Rank::of(tip).term && block.height < tip.height;
+        is_behind && block.decided > 0 && !self.tips().chain([tip]).any(shows)
+    }
+
     /// The spoiled objects that may have been of a block after this one. A head names no block.
     pub fn spoiled_beyond(&self, height: u64) -> impl Iterator<Item = &String> {
         self.spoiled.iter().filter(move |name| {

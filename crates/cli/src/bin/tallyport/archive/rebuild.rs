@@ -158,8 +158,8 @@ pub async fn run(args: Args) -> Result<Answer> {
             network.manifest().resumes.iter().filter(|it| it.shard == shard).map(|it| it.height);
         let resumed = network.resumes(shard).map(|(_, it)| it.height).chain(old).max();
         let (holders, learners) = witnesses::ask(network.latest(), &credentials, shard).await;
-        let tips = holders.tips.values().chain(learners.tips.values());
-        let mut tips = Vec::from_iter(tips.chain(findings.tips()).cloned());
+        let running = holders.tips.values().chain(learners.tips.values());
+        let mut tips = Vec::from_iter(running.clone().chain(findings.tips()).cloned());
         tips.extend(headers.clone().cloned());
         let paid = Vec::from_iter(proofs.map(|it| it.header().clone()));
         let ancestry =
@@ -167,6 +167,14 @@ pub async fn run(args: Args) -> Result<Answer> {
         if ancestry.fork.is_none() {
             let unlinked = findings.unlinked(rebuilt.ledger.header(), network);
             traces.extend(doubt(&archives, &rebuilt, &ancestry, unlinked).await?);
+            let mut unbacked =
+                running.filter(|it| findings.is_unbacked(it, rebuilt.ledger.header()));
+            traces.extend(unbacked.next().map(|Header { height, .. }| {
+                format!(
+                    "A replica or learner of shard {shard} still runs at block {height}, which is in none of these stores, \
+                     so it may be on another chain. Give its store too. If that is lost, stop it."
+                )
+            }));
         }
         traces.extend(ancestry.fork.map(|height| {
             format!(

@@ -3,10 +3,14 @@
 use std::{fs, ops::Range};
 
 use rand::{SeedableRng, rngs::StdRng};
+use tallyport::local::LocalNetwork;
 use tallyport_protocol::{RequestId, ShardId, catalog::SEGMENT_AGE_MS};
 
-use super::{Past, Scratch, days_ago, refused, transfer, wait_for_backup};
-use crate::{archive::past::DAY_MS, harness::ONE_SHARD};
+use super::{Past, Scratch, days_ago, eventually, refused, transfer, wait_for_backup};
+use crate::{
+    archive::past::DAY_MS,
+    harness::{BINARY, ONE_SHARD},
+};
 
 #[test]
 fn an_added_shard_that_has_had_a_cooperative_does_not_go_back_to_its_genesis() {
@@ -168,4 +172,24 @@ fn an_operator_whose_store_ends_on_another_chain_long_before_the_file_does_not_r
     scratch.shell("cd tallyport-dev; rm -r replicas/*/data archive; mv ../own archive").exits(0);
     let resume = scratch.run("archive resume rebuilt/0.backup --accept-loss-after 6");
     resume.exits(1).says("has forked");
+}
+
+#[test]
+fn a_running_replica_whose_block_no_store_has_refuses_the_way_back() {
+    let scratch = Scratch::new();
+    let (folder, start_ms) = (scratch.create(), days_ago(1));
+    for (store, amount, height) in [("own", 500, 3), ("other", 1, 9)] {
+        let mut past = Past::of(folder.clone(), 0);
+        past.block(start_ms, [transfer("1:1", &["2:1"], amount, "")]);
+        (1..height).for_each(|it| drop(past.block(start_ms + it * SEGMENT_AGE_MS, [])));
+        past.snapshot();
+        scratch.shell(&format!("mv tallyport-dev/archive {store}")).exits(0);
+    }
+    scratch.json("archive seed 0-0 --archive own", 0);
+    let rebuild = || scratch.run("archive rebuild --shard 0 --out rebuilt --json --archive other");
+    scratch.shell("cd tallyport-dev; mkdir -p archive; rm -r replicas/0-[1-6]").exits(0);
+    let _replica = LocalNetwork::start_held(BINARY.as_ref(), &folder).unwrap();
+    eventually("the replica answers", || rebuild().code != Some(0));
+    refused(rebuild(), "still runs at block 3");
+    refused(scratch.run(FROM_BOTH), "two final blocks 1");
 }
