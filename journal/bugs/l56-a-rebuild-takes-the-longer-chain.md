@@ -1,6 +1,6 @@
 # L56. A rebuild took the longer of two chains in one term
 
-**Status.** Fixed, unless no store has the rebuilt chain's segment in the place of the other chain's decisions, and the catalog's dates allow them.
+**Status.** Open only if no store has the rebuilt chain's segment in the place of the other chain's decisions, and the catalog's dates allow them. Otherwise fixed.
 
 **Found by** a check of the fault model's limits, by a language model.
 
@@ -42,4 +42,6 @@ If no store has the segment, a witness's decision must still lie within the date
 
 A running replica shows only its latest header, which counts decisions and does not name them. So the rebuild refuses if that block is in none of its stores. The operator of a replica that is long behind must then give its store, or stop it.
 
-The last five tests in [rivals.rs](../../crates/cli/tests/end_to_end/archive/way_back/rivals.rs) cover this.
+**What is left.** If every store lacks that segment, as after pruning, a witness of a running term cannot be compared. Refusing would also refuse every old receipt, so it passes, and the answer counts any segments that were lost.
+
+The last six tests in [rivals.rs](../../crates/cli/tests/end_to_end/archive/way_back/rivals.rs) cover this.

@@ -34,8 +34,8 @@ No data tells this case from the one above. Both have the same amendments, an is
 | Refuse an admission to a shard without a block | Earlier releases propose such admissions, and a network that has one would stay stuck |
 | **The operator states it, with `--never-started SHARD`** | A false statement loses what the shard decided among its own cooperatives |
 
-The statement is refused if a store has any block of the shard, if the shard is not halted, if a cooperative has moved to or from it, or if one was admitted after a resume of it. Receipts, replicas and other shards still refuse the rebuild as before.
-`archive resume` takes a file of the genesis under the same conditions on the amendments. If every shard is lost before this one is halted, it still cannot be restored.
+The statement is refused if a store has any block of the shard, or if a cooperative has moved to or from it. Receipts, replicas and other shards still refuse the rebuild as before.
+The file names the epoch of the statement, so it is void after a later admission. A first attempt demanded a halt instead, which a network that has lost every shard cannot make.
 
 **An empty added shard's own store was called mistyped.** The check compared what a store lacks with the inhabited shards, and forgot that the store had another of the lost ones. Without that store, `archive resume` refused in turn.
 

@@ -6,7 +6,7 @@
 //!
 //! An added shard's genesis follows from its amendment, so a backup of that has an empty snapshot. It stands in
 //! for the shard only until a cooperative has lived there, since its money would be lost without a trace.
-//! The exception is a shard that [may never have started](may_never_have_started).
+//! After that its operators may state that it [never started](may_never_have_started). The snapshot is then only the epoch in which they did.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -17,7 +17,7 @@ use rand::CryptoRng;
 use tallyport_archive::{Archive, StoreFailure};
 use tallyport_ledger::Ledger;
 use tallyport_protocol::{
-    Certificate, Certified, CooperativeId, Header, Jump, Jumps, Network, ShardId,
+    Certificate, Certified, CooperativeId, Header, Jump, Jumps, Network, ShardId, Stay,
     catalog::Summary,
     decode, decode_first, encode_large, format,
     term::{self, Rank},
@@ -74,11 +74,12 @@ pub struct Findings {
 }
 
 impl Rebuilt {
-    /// The state of a shard that was added, before its first block, unless it must have gone on with a cooperative.
+    /// The state of a shard that was added, before its first block, unless it must have made one. If it has a cooperative, the caller vouches that it has not.
     pub fn of_added_shard(network: &Arc<Network>, shard: ShardId) -> Option<Self> {
-        let ledger = added_genesis(network, shard)?;
+        let ledger = added_genesis(network, shard, network.epoch())?;
         let begun = ledger.catalog().summaries().next_back()?.clone();
-        let (snapshot, log_uploads, jumps) = Default::default();
+        let vouched = has_had_cooperatives(network, shard).then(|| encode_large(&network.epoch()));
+        let (snapshot, log_uploads, jumps) = (vouched.unwrap_or_default(), Vec::new(), Vec::new());
         let backup = Backup { shard, snapshot, log_uploads, jumps };
         Some(Self { ledger, backup, first_segment: 0, begun })
     }
@@ -86,26 +87,25 @@ impl Rebuilt {
 
 /// Whether a shard may have any money or history to lose.
 pub fn has_had_cooperatives(network: &Network, shard: ShardId) -> bool {
-    let mut all = (0..network.manifest().cooperatives.len() as u32).map(CooperativeId);
-    all.any(|it| network.has_lived_on(shard, it))
+    dwellers(network, shard).next().is_some()
 }
 
-/// Whether the amendments allow that no block of an added shard has known its cooperatives. They cannot prove it.
-///
-/// A move needs a block of the shard. A resume before an admission has used a genesis, and may have left its file.
+/// Whether the amendments allow that a shard has made no block. A move needs one, and nothing proves that there was none.
 pub fn may_never_have_started(network: &Network, shard: ShardId) -> bool {
-    let resumed = network.resumes(shard).next().map_or(u32::MAX, |it| it.0);
-    let all = (0..network.manifest().cooperatives.len() as u32).map(CooperativeId);
-    let mut own = all.filter(|&it| network.has_lived_on(shard, it));
-    network.addition_of(shard).is_some()
-        && network.is_halted(shard)
-        && own.all(|it| matches!(network.stays(it), [only] if only.epoch < resumed))
+    network.addition_of(shard).is_some() && dwellers(network, shard).all(|it| it.len() == 1)
 }
 
-fn added_genesis(network: &Arc<Network>, shard: ShardId) -> Option<Ledger> {
-    let stands_in = !has_had_cooperatives(network, shard) || may_never_have_started(network, shard);
-    network.addition_of(shard).filter(|_| stands_in)?;
-    Ledger::genesis(network.clone(), shard, None).ok()
+/// The stays of each cooperative that has lived on a shard.
+fn dwellers(network: &Network, shard: ShardId) -> impl Iterator<Item = &[Stay]> {
+    let all = (0..network.manifest().cooperatives.len() as u32).map(CooperativeId);
+    all.filter(move |&it| network.has_lived_on(shard, it)).map(|it| network.stays(it))
+}
+
+/// An added shard's genesis, if it is said to have made no block by an epoch in which it had all its cooperatives.
+fn added_genesis(network: &Arc<Network>, shard: ShardId, unstarted_in: u32) -> Option<Ledger> {
+    let stands_in = may_never_have_started(network, shard)
+        && dwellers(network, shard).all(|it| it[0].epoch <= unstarted_in);
+    stands_in.then(|| Ledger::genesis(network.clone(), shard, None).ok())?
 }
 
 impl Findings {
@@ -245,7 +245,7 @@ impl Backup {
     /// The state that it leads to, unless some of it proves nothing.
     pub fn state(&self, network: &Arc<Network>, rng: &mut impl CryptoRng) -> Option<Ledger> {
         if self.is_of_genesis() {
-            return added_genesis(network, self.shard);
+            return added_genesis(network, self.shard, decode(&self.snapshot).unwrap_or(0));
         }
         Some(self.replay(network, rng, drop)?.ledger())
     }
@@ -263,7 +263,7 @@ impl Backup {
 
     /// Whether it has nothing that a replica does not know without it.
     pub(super) fn is_of_genesis(&self) -> bool {
-        self.snapshot.is_empty() && self.log_uploads.is_empty()
+        self.snapshot.len() <= size_of::<u32>() && self.log_uploads.is_empty()
     }
 
     /// The block of its snapshot. It has the history only of those that follow.

@@ -118,8 +118,7 @@ pub async fn run(args: Args) -> Result<Answer> {
     for shard in args.never_started.iter().copied().map(ShardId) {
         ensure!(
             vanished.contains(&shard) && may_never_have_started(network, shard),
-            "--never-started {shard} needs a --shard that was added and is halted, that no store has any of, \
-             and that no cooperative has moved to or from, or joined since a resume"
+            "--never-started {shard} needs a --shard that was added, that no store has any of, and that no cooperative has moved to or from"
         );
     }
     // A halted shard that is lost for good holds no other back. Any later resume of it is held against this one.

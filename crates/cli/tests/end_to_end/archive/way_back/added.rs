@@ -6,10 +6,16 @@ use tallyport_protocol::{REPLICAS, SecretKey, ShardId};
 use super::{Scratch, eventually, party, refused, wait_for_backup};
 use crate::harness::ONE_SHARD;
 
-#[test]
-fn a_shard_that_never_started_is_restored_though_a_cooperative_was_admitted_to_it() {
-    let scratch = Scratch::new();
-    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+/// Each run waits its whole timeout for the lost shard.
+fn enact(scratch: &Scratch, command: &str, epoch: u32) {
+    eventually(command, || {
+        scratch.run(command);
+        scratch.json("amend show", 0)["epoch"] == epoch
+    });
+}
+
+/// Adds shard 1, with a cooperative and no running replica. Returns its ports.
+fn add_a_dead_shard(scratch: &Scratch) -> Ports {
     let ports = Ports::reserve(REPLICAS).unwrap();
     // Nobody has these keys.
     let named = (ports.first()..).take(REPLICAS).map(|port| {
@@ -21,20 +27,36 @@ fn a_shard_that_never_started_is_restored_though_a_cooperative_was_admitted_to_i
     let keys = format!("--key {key} --recovery-key {recovery}");
     scratch.json(&format!("amend admit-cooperative --shard 1 {keys} --propose add"), 0);
     scratch.json("amend sign add", 0);
-    // Each run waits its whole timeout for the lost shard.
-    let enact = |command: &str, epoch| {
-        eventually(command, || {
-            scratch.run(command);
-            scratch.json("amend show", 0)["epoch"] == epoch
-        });
-    };
-    enact("amend --timeout 5 submit add", 1);
+    enact(scratch, "amend --timeout 5 submit add", 1);
+    ports
+}
+
+#[test]
+fn a_shard_that_never_started_needs_no_halt_if_every_other_is_lost() {
+    let scratch = Scratch::new();
+    let dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let folder = scratch.replicas().folder().clone();
+    let _ports = add_a_dead_shard(&scratch);
+    wait_for_backup(&folder, 1);
+    drop(dev);
+    scratch.shell("rm -r tallyport-dev/replicas/*/data").exits(0);
+    let rebuild = "archive rebuild --shard 0 --shard 1 --out rebuilt --json";
+    refused(scratch.run(rebuild), "No store has a sound snapshot of shard 1");
+    let rebuilt = scratch.run(&format!("{rebuild} --never-started 1")).exits(0).json();
+    assert_eq!(rebuilt["shards"][1]["height"], 0);
+}
+
+#[test]
+fn a_shard_that_never_started_is_restored_though_a_cooperative_was_admitted_to_it() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    let _ports = add_a_dead_shard(&scratch);
     let rebuild = |flags| {
         scratch
             .run(&format!("archive rebuild --timeout 100 --shard 1 --out rebuilt --json {flags}"))
     };
-    rebuild("--never-started 1").exits(2);
-    enact("amend --timeout 30 halt 1", 2);
+    rebuild("--never-started 1").exits(3).says("must first halt");
+    enact(&scratch, "amend --timeout 30 halt 1", 2);
 
     refused(rebuild("--accept-loss"), "give --never-started 1");
     rebuild("--shard 0 --never-started 0").exits(2);

@@ -4,6 +4,7 @@ use std::{fs, ops::Range};
 
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport::local::LocalNetwork;
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::{RequestId, ShardId, catalog::SEGMENT_AGE_MS};
 
 use super::{Past, Scratch, days_ago, eventually, refused, transfer, wait_for_backup};
@@ -192,4 +193,13 @@ fn a_running_replica_whose_block_no_store_has_refuses_the_way_back() {
     eventually("the replica answers", || rebuild().code != Some(0));
     refused(rebuild(), "still runs at block 3");
     refused(scratch.run(FROM_BOTH), "two final blocks 1");
+}
+
+#[test]
+#[known_issue(L56)]
+fn a_fork_is_found_though_no_store_has_the_longer_chains_segments() {
+    let scratch = Scratch::new();
+    long_apart(&scratch, true);
+    scratch.shell("rm -r other/*/0/segments").exits(0);
+    scratch.run(FROM_BOTH).exits(1);
 }
