@@ -10,6 +10,7 @@ mod events;
 pub mod names;
 mod setbacks;
 pub mod tcp;
+pub mod window;
 
 use std::{collections::BTreeSet, time::Duration};
 
@@ -20,6 +21,7 @@ pub use clock::{Clock, CoreTimes, TokioClock, unix_ms};
 pub use credentials::{Credentials, CredentialsError};
 pub use events::{Event, Events};
 pub use setbacks::{Setback, Setbacks};
+pub use window::Window;
 
 /// The largest frame between replicas of one shard, or from a replica to a client.
 pub const MAX_FRAME_BYTES: usize = 16 << 20;
@@ -78,6 +80,11 @@ pub trait Links: Send + Sync + 'static {
 
     /// Writes what is queued now, for a caller that is about to be busy. Otherwise that is done once it waits.
     fn flush(&self) {}
+
+    /// How much has come of a frame from this replica that is not whole yet.
+    fn arriving(&self, _from: ReplicaId) -> usize {
+        0
+    }
 
     /// Opens a link ahead of need.
     fn connect(&self, to: ReplicaId);

@@ -165,6 +165,10 @@ impl<L: Links> Links for LyingLinks<L> {
         self.links.flush();
     }
 
+    fn arriving(&self, from: ReplicaId) -> usize {
+        self.links.arriving(from)
+    }
+
     fn connect(&self, to: ReplicaId) {
         self.links.connect(to);
     }

@@ -83,6 +83,10 @@ impl<L: Links> Links for CutLinks<L> {
         self.links.flush();
     }
 
+    fn arriving(&self, from: ReplicaId) -> usize {
+        self.links.arriving(from)
+    }
+
     fn connect(&self, to: ReplicaId) {
         if self.reaches(to) {
             self.links.connect(to);

@@ -1,4 +1,4 @@
-//! What lasts throughout a seed, and is no fault: distance, slow disks, and room.
+//! What lasts throughout a seed, and is no fault: distance, slow disks, narrow lines, and room.
 //!
 //! A seed usually draws tiny limits, so that a light load reaches them. On any other [`Ground`] it has a
 //! deployed network's. Nothing is then short of room, so with quorums no request may be refused, or
@@ -16,6 +16,9 @@ const ROUND_TRIP_MS: u16 = 200;
 /// A sync has two steps that take up to this long, and so takes this long on average.
 const SLOW_STEP_MS: u64 = 100;
 
+/// Several times what a seed's payments need.
+const NARROW_MBIT_S: usize = 10;
+
 /// The limits, links and disks of a seed.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, clap::ValueEnum)]
 #[serde(rename_all = "kebab-case")]
@@ -29,6 +32,8 @@ pub enum Ground {
     Distant,
     /// Those, and syncs of 100 ms on average.
     SlowDisks,
+    /// Those, and a line of 10 Mbit/s for each machine.
+    Narrow,
 }
 
 impl Ground {
@@ -61,7 +66,7 @@ impl Ground {
         let roomy = Limits { proposal_weight, queue_weight, ..drawn };
         match self {
             Self::Cramped => drawn,
-            Self::Roomy | Self::Distant => roomy,
+            Self::Roomy | Self::Distant | Self::Narrow => roomy,
             // Each tiny file would take several slow steps to begin.
             Self::SlowDisks => Limits { log_segment_bytes, snapshot_interval_bytes, ..roomy },
         }
@@ -71,6 +76,11 @@ impl Ground {
     pub(super) fn latency(self, drawn: Range<Duration>) -> Range<Duration> {
         let crossing = Duration::from_millis(ROUND_TRIP_MS.into()) / 2;
         if self == Self::Distant { crossing * 9 / 10..crossing } else { drawn }
+    }
+
+    /// The width of each machine's line, if it has one.
+    pub(super) fn line_mbit_s(self) -> Option<usize> {
+        (self == Self::Narrow).then_some(NARROW_MBIT_S)
     }
 
     /// The longest that a step of a sound disk takes.

@@ -1,7 +1,7 @@
 //! The simulated network.
 //!
 //! Like a real link, each of its links keeps its own frames in order. Every frame draws its own
-//! latency, so frames on different links overtake each other all the time.
+//! latency, so frames on different links overtake each other all the time. If there are [`Lines`], it must first get through those.
 //!
 //! Each process names replicas by its own [`Contacts`]. A frame from a key that it does not know brings it only news.
 
@@ -22,6 +22,7 @@ use tokio::sync::{Notify, mpsc};
 
 use super::{
     hosts::{Host, Hosts},
+    lines::Lines,
     time::Time,
 };
 
@@ -78,6 +79,8 @@ struct State {
     flights: BTreeMap<(Duration, u64), Flight>,
     /// When each link's latest event arrives.
     arrivals: BTreeMap<(Host, Host), Duration>,
+    /// Each flight that they have is with its latency, and the time until which the weather holds it.
+    lines: Option<Lines<(Flight, Duration, Duration)>>,
     digest: blake3::Hasher,
 }
 
@@ -110,14 +113,20 @@ impl Wire {
         rng: ChaCha8Rng,
         tap: impl Fn(Host, Peer, &Bytes) + Send + 'static,
     ) -> Self {
-        let (plugs, flights, arrivals, digest) = Default::default();
+        let (plugs, flights, arrivals, lines, digest) = Default::default();
         let state =
-            State { rng, latency, swift, weather, plugs, serial: 0, flights, arrivals, digest };
+            State { rng, latency, swift, weather, plugs, serial: 0, flights, arrivals, lines, digest };
         let shared =
             Shared { genesis, time: time.clone(), state: Mutex::new(state), bell: Notify::new() };
         let wire = Self(Arc::new(shared));
         time.spawn(wire.clone().carry(tap));
         wire
+    }
+
+    /// Gives every machine a line of this width, if any. See [`Lines::new`].
+    pub fn with_lines(self, mbit_s: Option<usize>, machines: Vec<usize>) -> Self {
+        self.0.state.lock().lines = mbit_s.map(|it| Lines::new(it, machines));
+        self
     }
 
     /// Connects a host's new process.
@@ -155,7 +164,7 @@ impl Wire {
                 if let (1.., released) = state.expose(now, host, peer)
                     && let Some(id) = state.plugs.get(&peer).and_then(|it| it.contacts.name_of(key))
                 {
-                    state.launch(released, (host, peer), Event::Left(Peer::Replica(id)));
+                    state.launch(now, released, (host, peer), Event::Left(Peer::Replica(id)));
                 }
             }
         });
@@ -189,10 +198,15 @@ impl Wire {
 
 impl State {
     fn next_due(&self) -> Option<Duration> {
-        self.flights.first_key_value().map(|((due, _), _)| *due)
+        let flight = self.flights.first_key_value().map(|((due, _), _)| *due);
+        flight.into_iter().chain(self.lines.as_ref().and_then(Lines::due)).min()
     }
 
     fn deliver(&mut self, now: Duration, tap: impl Fn(Host, Peer, &Bytes)) -> Option<Duration> {
+        let carried = self.lines.as_mut().map(|it| it.step(now)).unwrap_or_default();
+        for (flight, latency, released) in carried {
+            self.fly(flight, released.max(now) + latency);
+        }
         while let Some(first) = self.flights.first_entry().filter(|first| first.key().0 <= now) {
             let Flight { link: (_, to), events, event } = first.remove();
             let Ok(place) = events.try_reserve() else { continue };
@@ -237,7 +251,7 @@ impl State {
             Identity::Client(_) => false,
         });
         for other in Hosts::from_iter(renamed.map(|(&other, _)| other)).iter() {
-            self.flights.retain(|_, flight| flight.link != (other, host));
+            self.drop_flights((other, host));
             self.close(now, host, other);
         }
         self.plugs.entry(host).and_modify(|plug| plug.contacts = contacts.clone());
@@ -254,7 +268,7 @@ impl State {
         let Some(sender) = self.plugs.get(&from) else { return };
         let hosts = self.resolve(from, to);
         if hosts.is_empty() && matches!(sender.identity, Identity::Client(_)) {
-            self.launch(now, (from, from), Event::Left(to));
+            self.launch(now, now, (from, from), Event::Left(to));
         }
         for to in hosts.iter() {
             let stamp = [now.as_nanos() as u64, from as u64, to as u64, frame.len() as u64];
@@ -264,7 +278,7 @@ impl State {
             let heard = self.name(from, to).map(|sender| Event::Frame(sender, frame.clone()));
             let Some(event) = heard.or_else(|| self.news(from, to)) else { continue };
             for _ in 0..copies {
-                self.launch(released, (from, to), event.clone());
+                self.launch(now, released, (from, to), event.clone());
             }
         }
     }
@@ -296,7 +310,7 @@ impl State {
         {
             let joined = Event::Joined(*id, rights.clone());
             self.plugs.entry(replica).and_modify(|plug| _ = plug.sessions.insert(client));
-            self.launch(now, (client, replica), joined);
+            self.launch(now, now, (client, replica), joined);
         }
     }
 
@@ -306,22 +320,35 @@ impl State {
             let Some(plug) = self.plugs.get_mut(&from) else { continue };
             plug.sessions.remove(&to);
             if let Some(name) = self.name(from, to) {
-                self.launch(now, (from, to), Event::Left(name));
+                self.launch(now, now, (from, to), Event::Left(name));
             }
         }
     }
 
-    fn launch(&mut self, released: Duration, link: (Host, Host), event: Event) {
+    fn launch(&mut self, now: Duration, released: Duration, link: (Host, Host), event: Event) {
         let Some(plug) = self.plugs.get(&link.1) else { return };
-        let arrival = self.arrivals.entry(link).or_default();
         let latency = match self.swift.contains(link.0) || self.swift.contains(link.1) {
             true => self.latency.start,
             false => self.rng.random_range(self.latency.clone()),
         };
-        *arrival = (released + latency).max(*arrival);
-        self.serial += 1;
+        let bytes = if let Event::Frame(_, frame) = &event { frame.len() } else { 0 };
         let flight = Flight { link, events: plug.events.clone(), event };
+        match &mut self.lines {
+            Some(lines) => lines.push(now, link, bytes, (flight, latency, released)),
+            None => self.fly(flight, released + latency),
+        }
+    }
+
+    fn fly(&mut self, flight: Flight, earliest: Duration) {
+        let arrival = self.arrivals.entry(flight.link).or_default();
+        *arrival = earliest.max(*arrival);
+        self.serial += 1;
         self.flights.insert((*arrival, self.serial), flight);
+    }
+
+    fn drop_flights(&mut self, link: (Host, Host)) {
+        self.flights.retain(|_, flight| flight.link != link);
+        self.lines.iter_mut().for_each(|it| it.clear(link));
     }
 }
 
@@ -341,13 +368,20 @@ impl Links for Socket {
         self.wire.change(|state, now| state.follow(now, self.host, contacts));
     }
 
+    fn arriving(&self, from: ReplicaId) -> usize {
+        let state = self.wire.0.state.lock();
+        let Some(lines) = &state.lines else { return 0 };
+        let senders = state.resolve(self.host, Peer::Replica(from));
+        senders.iter().map(|it| lines.arriving((it, self.host))).sum()
+    }
+
     /// There is no handshake to get ahead of.
     fn connect(&self, _: ReplicaId) {}
 
     fn disconnect(&self, peer: Peer) {
         self.wire.change(|state, now| {
             for other in state.resolve(self.host, peer).iter() {
-                state.flights.retain(|_, flight| flight.link != (self.host, other));
+                state.drop_flights((self.host, other));
                 state.close(now, self.host, other);
             }
         });

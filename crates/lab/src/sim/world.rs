@@ -126,6 +126,7 @@ impl World {
         // Colluders hear first, and are heard first.
         let swift =
             (0..scenario.machines.len()).filter(|&it| scenario.plot(it).is_some()).collect();
+        let machines = scenario.machines.iter().map(|it| it.id.index.into()).collect();
         Self {
             wire: Wire::start(
                 &time,
@@ -135,7 +136,8 @@ impl World {
                 weather,
                 wire_rng,
                 tap,
-            ),
+            )
+            .with_lines(scenario.ground.line_mbit_s(), machines),
             watch,
             shared_store: MemoryStore::default(),
             latest,

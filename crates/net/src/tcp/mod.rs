@@ -342,6 +342,11 @@ impl Links for TcpLinks {
         self.endpoint.switchboard.flush(&mut self.endpoint.switchboard.lock());
     }
 
+    fn arriving(&self, from: ReplicaId) -> usize {
+        let board = self.endpoint.switchboard.lock();
+        board.links.get(&Peer::Replica(from)).map_or(0, |link| link.arriving())
+    }
+
     fn connect(&self, to: ReplicaId) {
         self.endpoint.switchboard.lock().send(Peer::Replica(to), None);
     }

@@ -178,6 +178,11 @@ impl Opener {
         self.assembler.body.len()
     }
 
+    /// The same, with the record that is not whole either.
+    pub fn held_bytes(&self) -> usize {
+        self.partial_bytes() + self.partial_record.len()
+    }
+
     /// The part of `scratch` that the next bytes must be read into.
     pub fn space_in<'a>(&self, scratch: &'a mut [u8]) -> &'a mut [u8] {
         &mut scratch[self.partial_record.len()..]

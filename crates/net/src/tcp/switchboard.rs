@@ -127,6 +127,11 @@ impl Link {
         self.wire.is_some()
     }
 
+    /// See [`Links::arriving`](crate::Links::arriving).
+    pub fn arriving(&self) -> usize {
+        self.wire.as_ref().map_or(0, Wire::arriving)
+    }
+
     pub fn wake_task(&mut self) {
         self.task.take().into_iter().for_each(Waker::wake);
     }

@@ -42,6 +42,11 @@ impl Wire {
         self.opener.partial_bytes()
     }
 
+    /// The same, with the record that is not whole either.
+    pub fn arriving(&self) -> usize {
+        self.opener.held_bytes()
+    }
+
     /// Writes until the outbox is empty or the socket is full, with one system call for each burst.
     pub fn write(&mut self, outbox: &mut Outbox, scratch: &mut Vec<u8>) -> io::Result<()> {
         if self.is_blocked() {
