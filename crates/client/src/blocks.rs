@@ -21,8 +21,8 @@ impl Client {
         self.rights.auditor.then_some(()).ok_or(Error::NotAuditor)?;
         self.network.replica(shard.replica(0)).ok_or(Error::NoSuchReplica)?;
         for replica in self.shared.with_core(|core, now| core.ranked(now, shard)) {
-            let asked = self.start(|core, now| core.block(now, replica, height, now + PATIENCE));
-            let Ok(block) = asked.await else { continue };
+            let ask = |until| self.start(|core, now| core.block(now, replica, height, until));
+            let Some((block, _)) = self.long_answer(replica, PATIENCE, ask).await else { continue };
             if block.header.digest() == digest && block.header.inputs == block.inputs.digest() {
                 return Ok(block);
             }

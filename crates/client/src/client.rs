@@ -48,6 +48,7 @@ pub struct Client {
     pub(crate) secrets: Arc<RwLock<Arc<Credentials>>>,
     pub(crate) pass: Option<tcp::Pass>,
     pub(crate) shared: Arc<Shared>,
+    pub(crate) line: Arc<crate::line::Line>,
     pub(crate) takings: Arc<Takings>,
     pub(crate) deadline: Duration,
     /// Where long computations go. Without one they run in place, which keeps them deterministic.
@@ -140,6 +141,8 @@ impl Client {
         let writing = writer.map(|it| async move { it.run(&*timer.clock).await });
         let (bell, rung) = mpsc::channel(1);
         let (setbacks, rebuffs) = (links.setbacks(), links.rebuffs());
+        let links = Arc::new(links);
+        let line = Arc::new(crate::line::Line::new(&links));
         let driver = Driver {
             shared: shared.clone(),
             links,
@@ -155,6 +158,7 @@ impl Client {
             secrets: Arc::new(credentials.into()),
             pass: None,
             shared,
+            line,
             takings: Arc::default(),
             deadline,
             runtime: None,

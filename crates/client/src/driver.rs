@@ -103,7 +103,7 @@ impl Shared {
 /// Runs a core. Dropping it ends every wait.
 pub(crate) struct Driver<L> {
     pub shared: Arc<Shared>,
-    pub links: L,
+    pub links: Arc<L>,
     pub events: Events,
     /// Rung by the handles, and closed when the last is gone.
     pub bell: mpsc::Receiver<()>,
@@ -162,7 +162,7 @@ impl<L: Links> Driver<L> {
                 self.shared.with_core(|core, now| core.follow_epoch(now));
             }
             outputs.into_iter().for_each(|output| self.carry_out(output, &mut scout));
-            scout.ask(latest, &self.links, &self.greeted, self.shared.clock.elapsed());
+            scout.ask(latest, &*self.links, &self.greeted, self.shared.clock.elapsed());
             match due {
                 None if !has_handles => return,
                 // An alarm that rings early costs less than setting one in every turn.
@@ -182,7 +182,7 @@ impl<L: Links> Driver<L> {
                 self.links.send(Peer::Replica(replica), frame);
             }
             Output::Connect(replica) => self.links.connect(replica),
-            Output::Disconnect(replica) => scout.hang_up(&self.links, replica),
+            Output::Disconnect(replica) => scout.hang_up(&*self.links, replica),
         }
     }
 

@@ -12,6 +12,8 @@
 //! When even the first is slow, the reader itself may be behind, and copies would only put it further
 //! behind. So a turn is at least half as long as the last news took, which two liars cannot lengthen.
 //!
+//! An answer about the past may be long. Such a read waits for a place on the [line](crate::line), and its turns wait for room in a [`Window`].
+//!
 //! Entries that a retired key has signed need the word of three. So the first such word has enough others asked at once.
 //!
 //! A feed that is up to date also has a *standing question* with the client's relay, if there is one.
@@ -23,6 +25,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
+use tallyport_net::{Window, window::LONG_BYTES};
 use tallyport_protocol::{
     CooperativeId, CreditProof, Departure, FAULTS, QUORUM, REPLICAS, ReplicaId, Series, ShardId,
     Unprovable,
@@ -33,6 +36,7 @@ use crate::{
     Client, Error, Statement,
     clock::Moment,
     core::{Answer, Reading},
+    line::{IDLE_PLACE, LOOK},
 };
 
 /// How often another replica is asked.
@@ -49,6 +53,9 @@ const SEQUELS: u8 = 100;
 
 /// How far behind another replica the relay may be.
 const HEAD_START: Duration = Duration::from_millis(25);
+
+/// So many entries make a long answer.
+const LONG_ENTRIES: u64 = 256;
 
 /// How long an answer is awaited. One that is late is still worth more than asking again.
 const PATIENCE: Duration = ENTRIES_WAIT.saturating_add(LONGEST_TURN.saturating_mul(2));
@@ -93,6 +100,10 @@ pub struct Feed {
     gone: BTreeMap<ReplicaId, u64>,
     /// The cursor at which vouchers were last asked for.
     polled: Option<u64>,
+    /// The questions that no replica has a reason to hold back.
+    window: Window,
+    /// Who is asked at the first turn of a feed of the past.
+    first_asked: Vec<ReplicaId>,
 }
 
 /// Who was asked, for the entries after which, and when.
@@ -133,6 +144,8 @@ impl Client {
             questions: FuturesUnordered::new(),
             gone: BTreeMap::new(),
             polled: None,
+            window: self.line.window(),
+            first_asked: Vec::new(),
         })
     }
 
@@ -175,10 +188,32 @@ impl Feed {
     /// and with [`Error::TooOld`] if the next entry is no longer kept. Neither moves the cursor, and
     /// it may be called again. Once its shard has resumed, it fails with [`Error::Resumed`] for good.
     pub async fn next(&mut self) -> Result<Statement, Error> {
-        let shared = self.client.shared.clone();
+        let (shared, line) = (self.client.shared.clone(), self.client.line.clone());
+        let (called, mut place) = (shared.clock.elapsed(), None);
+        if self.is_in_bulk() {
+            place =
+                Some(line.place(Some((self.series.cooperative(), self.until == u64::MAX))).await);
+            self.next_turn += shared.clock.elapsed() - called;
+        }
+        let (placed, mut arriving) = (shared.clock.elapsed(), BTreeMap::new());
         loop {
             let now = shared.clock.elapsed();
             self.follow_entries();
+            for replica in std::mem::take(&mut self.first_asked) {
+                (self.next_turn, self.spare_turns) = (now + FIRST_TURN, REPLICAS - 1);
+                self.ask(replica, None);
+            }
+            line.look(&mut self.window, now);
+            for replica in self.shard.replicas().filter(|&it| self.window.is_arriving(it, now)) {
+                arriving.entry(replica).or_insert(now.saturating_sub(LOOK).max(placed));
+            }
+            let is_held = !self.window.has_room(now) && !self.questions.is_empty();
+            if is_held {
+                self.next_turn = self.next_turn.max(now + LOOK);
+            }
+            let is_idle = placed + IDLE_PLACE <= now
+                && self.shard.replicas().all(|it| !self.window.is_arriving(it, now));
+            place.take_if(|_| is_idle).into_iter().for_each(|it| it.leave(Duration::ZERO));
             if let Some(favourite) = self.favourite.take_if(|_| self.rematch <= now) {
                 self.ask(favourite, None);
             }
@@ -189,11 +224,18 @@ impl Feed {
             }
             self.take_turn(now);
             let wake = self.favourite.map_or(self.next_turn, |_| self.rematch.min(self.next_turn));
+            let wake = if place.is_some() { wake.min(now + LOOK) } else { wake };
             let (Asked { replica, after, at, standing }, mut reading) = tokio::select! {
                 biased;
                 Some(answer) = self.questions.next() => answer,
                 () = shared.clock.sleep_until(wake) => continue,
             };
+            let is_long = matches!(&reading, Some(Reading::Proved(Statement { entries, .. }, _) | Reading::Former(entries, _)) if entries.len() as u64 >= LONG_ENTRIES);
+            self.window.answered(
+                replica,
+                if is_long { LONG_BYTES } else { 0 },
+                shared.clock.elapsed(),
+            );
             let id = self.series.cooperative();
             let resumes = self.client.network.resumes_of(id).count();
             if !self.has_answered {
@@ -221,6 +263,9 @@ impl Feed {
                         let has_rival = self.standing.is_some() && self.is_up_to_date();
                         self.rematch = if has_rival { now + HEAD_START } else { now };
                         (self.favourite, self.turn) = ((!stands).then_some(replica), turn);
+                        self.window.give_up(now);
+                        let since = arriving.get(&replica).copied().unwrap_or(now);
+                        place.into_iter().for_each(|it| it.leave(now - since));
                         return Ok(statement);
                     }
                     self.turn = self.turn.min(turn);
@@ -240,12 +285,12 @@ impl Feed {
     /// block of any age. The first turn goes to `replicas`, if there are any.
     pub(crate) fn look_back(&mut self, until: u64, replicas: Vec<ReplicaId>) {
         (self.until, self.height) = (until, 0);
-        let shard = self.shard;
-        for replica in replicas.into_iter().filter(|it| it.shard == shard) {
-            self.next_turn = self.client.shared.clock.elapsed() + FIRST_TURN;
-            self.spare_turns = REPLICAS - 1;
-            self.ask(replica, None);
-        }
+        self.first_asked = replicas.into_iter().filter(|it| it.shard == self.shard).collect();
+    }
+
+    /// Whether its next answer is likely to be long.
+    fn is_in_bulk(&self) -> bool {
+        self.until != u64::MAX || self.latest.saturating_sub(self.cursor) >= LONG_ENTRIES
     }
 
     /// The replica that brought the last statement.
@@ -268,6 +313,8 @@ impl Feed {
             self.round.clear();
             self.gone.clear();
             self.questions.clear();
+            self.first_asked.clear();
+            self.window = self.client.line.window();
         }
         self.favourite.take_if(|it| it.shard != shard);
     }
@@ -288,6 +335,10 @@ impl Feed {
         if self.round.is_empty() {
             let ranked = self.client.shared.with_core(|core, now| core.ranked(now, self.shard));
             self.round.extend(ranked.into_iter().rev());
+            if self.is_in_bulk() {
+                let passed_over = self.client.line.passed_over().min(self.round.len());
+                self.round.rotate_right(passed_over);
+            }
         }
         self.round.pop().into_iter().for_each(|replica| self.ask(replica, None));
     }
@@ -336,6 +387,9 @@ impl Feed {
         let request = EntriesRequest { series, after, until, wait: self.has_answered, sequels };
         let answer =
             self.client.start(|core, now| core.entries(now, replica, request, now + PATIENCE));
+        if self.is_in_bulk() || (!self.has_answered && after != u64::MAX) {
+            self.window.asked(replica, self.client.shared.clock.elapsed());
+        }
         self.expect(replica, after, standing, answer);
     }
 

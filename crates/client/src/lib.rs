@@ -68,6 +68,7 @@ pub mod health;
 mod heights;
 mod keeping;
 mod key;
+mod line;
 mod loads;
 mod once;
 mod patience;

@@ -12,7 +12,7 @@ use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use tallyport_protocol::{
     FAULTS, Header, Limits, Network, REPLICAS, ReplicaId, ShardId, format, usual_room,
-    wire::{CHUNK_BYTES, ChunkRequest, MAX_SNAPSHOT_BYTES},
+    wire::{CHUNK_BYTES, Chunk, ChunkRequest, MAX_SNAPSHOT_BYTES},
 };
 
 use crate::{Client, Error};
@@ -20,7 +20,7 @@ use crate::{Client, Error};
 /// The longest wait for one chunk.
 const CHUNK_PATIENCE: Duration = Duration::from_secs(3);
 
-/// The slowest pace, beyond that one wait, at which a download may go on.
+/// The slowest pace, beyond that one wait, at which a download may go on. Waiting for the [line](crate::line) does not count.
 const TIME_PER_CHUNK: Duration = Duration::from_secs(1);
 
 /// The pause after every replica of a shard has failed.
@@ -153,15 +153,10 @@ impl Client {
         min_height: u64,
         budget: &mut Budget,
     ) -> Result<(Header, Vec<u8>), Failure> {
-        let mut allowed_until = self.shared.clock.elapsed() + CHUNK_PATIENCE;
-        let mut fetch = |request| {
-            allowed_until += TIME_PER_CHUNK;
-            self.start(|core, now| {
-                core.chunk(now, replica, request, allowed_until.min(now + CHUNK_PATIENCE))
-            })
-        };
-        let first = self.once_kept(fetch(ChunkRequest::Start { min_height }));
-        let mut chunk = first.await.or(Err(Failure::Silent))?;
+        let mut allowed = CHUNK_PATIENCE;
+        let first = self.chunk_from(replica, ChunkRequest::Start { min_height }, &mut allowed);
+        let mut chunk = first.await?;
+        self.once_kept(async {}).await;
         let (header, total_bytes) = (chunk.certified.header.clone(), chunk.total_bytes);
         if header.height < min_height || total_bytes > MAX_SNAPSHOT_BYTES {
             return Err(Failure::False);
@@ -182,8 +177,23 @@ impl Client {
                 return Ok((header, snapshot));
             }
             let next = ChunkRequest::Continue { height: header.height, offset: offset + length };
-            chunk = fetch(next).await.or(Err(Failure::Silent))?;
+            chunk = self.chunk_from(replica, next, &mut allowed).await?;
         }
+    }
+
+    /// One chunk, which takes its time from what the download is still `allowed`.
+    async fn chunk_from(
+        &self,
+        replica: ReplicaId,
+        request: ChunkRequest,
+        allowed: &mut Duration,
+    ) -> Result<Chunk, Failure> {
+        *allowed += TIME_PER_CHUNK;
+        let ask = |until| self.start(|core, now| core.chunk(now, replica, request, until));
+        let answer = self.long_answer(replica, CHUNK_PATIENCE.min(*allowed), ask).await;
+        let (chunk, spent) = answer.ok_or(Failure::Silent)?;
+        *allowed = allowed.saturating_sub(spent);
+        Ok(chunk)
     }
 
     /// Runs a long computation where it does not hold up the client's other traffic.

@@ -9,8 +9,9 @@
 //!
 //! A window reads no clock and sends nothing. It refuses no answer, however late.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
+use parking_lot::Mutex;
 use tallyport_protocol::{FAULTS, ReplicaId};
 
 /// A shorter answer says nothing about a line's width.
@@ -28,7 +29,7 @@ pub struct Window {
     least_silence: Duration,
     questions: BTreeMap<ReplicaId, Question>,
     /// How long each replica's latest long answer took.
-    took: BTreeMap<ReplicaId, Duration>,
+    took: Arc<Mutex<BTreeMap<ReplicaId, Duration>>>,
 }
 
 struct Question {
@@ -41,7 +42,12 @@ struct Question {
 impl Window {
     /// A replica has `least_silence` to begin its answer, or more once long answers have been slow.
     pub fn new(least_silence: Duration) -> Self {
-        Self { least_silence, questions: BTreeMap::new(), took: BTreeMap::new() }
+        Self { least_silence, questions: BTreeMap::new(), took: Arc::default() }
+    }
+
+    /// A window for questions about something else, which shares what is known of the line.
+    pub fn sibling(&self) -> Self {
+        Self { took: self.took.clone(), ..Self::new(self.least_silence) }
     }
 
     /// Notes a question, in place of any earlier one to that replica.
@@ -52,7 +58,18 @@ impl Window {
     /// Notes an answer of this length, or with no bytes that none is to come.
     pub fn answered(&mut self, replica: ReplicaId, bytes: usize, now: Duration) {
         if let Some(question) = self.questions.remove(&replica).filter(|_| bytes >= LONG_BYTES) {
-            self.took.insert(replica, now - question.asked);
+            self.took.lock().insert(replica, now - question.asked);
+        }
+    }
+
+    /// Gives up every question. An answer that is still arriving counts as a long one that has taken until now.
+    pub fn give_up(&mut self, now: Duration) {
+        while let Some(&replica) = self.questions.keys().next() {
+            self.answered(
+                replica,
+                if self.is_arriving(replica, now) { LONG_BYTES } else { 0 },
+                now,
+            );
         }
     }
 
@@ -86,7 +103,7 @@ impl Window {
 
     /// Whether answers have been long, or one is arriving.
     pub fn is_in_bulk(&self, now: Duration) -> bool {
-        !self.took.is_empty() || self.questions.keys().any(|&it| self.is_arriving(it, now))
+        !self.took.lock().is_empty() || self.questions.keys().any(|&it| self.is_arriving(it, now))
     }
 
     /// How long an answer that is coming holds up the next question.
@@ -94,11 +111,15 @@ impl Window {
         (2 * self.usual()).clamp(LEAST_HOLD, LONGEST_HOLD)
     }
 
-    /// The longest time that liars cannot have made up, or the shortest while too few have answered.
+    /// The longest time that liars cannot have made up, or none while too few have answered.
     fn usual(&self) -> Duration {
-        let mut times = Vec::from_iter(self.took.values().copied());
-        times.sort_unstable();
-        times.get(times.len().saturating_sub(FAULTS + 1)).copied().unwrap_or_default()
+        let times = Vec::from_iter(self.took.lock().iter().map(|(it, &time)| (it.shard, time)));
+        let of_shard = |times: &[(_, Duration)]| {
+            let mut times = Vec::from_iter(times.iter().map(|it| it.1));
+            times.sort_unstable();
+            times.into_iter().nth_back(FAULTS)
+        };
+        times.chunk_by(|a, b| a.0 == b.0).filter_map(of_shard).min().unwrap_or_default()
     }
 }
 

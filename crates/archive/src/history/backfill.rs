@@ -28,9 +28,9 @@ use std::{
 
 use futures::channel::{mpsc, oneshot};
 use rangemap::RangeSet;
-use tallyport_net::MAX_FRAME_BYTES;
+use tallyport_net::{MAX_FRAME_BYTES, window::LONG_BYTES};
 use tallyport_protocol::{
-    BlockDecisions, Digest, FAULTS, Finality, Header, QUORUM, REPLICAS, SignatureBatch,
+    BlockDecisions, Digest, FAULTS, Finality, Header, QUORUM, REPLICAS, ReplicaId, SignatureBatch,
     catalog::{Catalog, Closing, Index, Summary},
 };
 
@@ -53,7 +53,7 @@ const USUAL_ANCESTORS: usize = 4;
 /// Half of a frame, so that no padding can make a proof too long to send to a client.
 const MAX_ANCESTORS: usize = MAX_FRAME_BYTES / 2 / size_of::<Header>();
 
-/// How long a peer has to answer.
+/// How long a peer has to answer. An answer that is arriving then gets as much more as a [window](tallyport_net::Window) gives it.
 const PATIENCE: Duration = Duration::from_secs(1);
 
 /// The same, for a second round: it may have had to go to a slow store.
@@ -126,6 +126,11 @@ impl History {
         if let Some((_, reply)) = self.0.asked.lock().take_if(|(asked, _)| *asked == peer) {
             _ = reply.send(offer);
         }
+    }
+
+    /// Notes what is [arriving](tallyport_net::Links::arriving) from peers. It should be called several times a second.
+    pub fn look(&self, arriving: impl Fn(ReplicaId) -> usize) {
+        self.0.window.lock().look(arriving, self.now());
     }
 
     /// Answers a peer.
@@ -508,11 +513,28 @@ impl History {
         let (reply, answer) = oneshot::channel();
         *self.0.asked.lock() = Some((asking.peer, reply));
         _ = self.0.wants.unbounded_send((asking.peer, want));
-        tokio::select! {
+        let (peer, window) = (self.shard().replica(asking.peer), &self.0.window);
+        window.lock().asked(peer, self.now());
+        let patience = async {
+            self.sleep(asking.patience).await;
+            let hold = window.lock().hold();
+            if window.lock().is_arriving(peer, self.now()) {
+                self.sleep(hold).await;
+            }
+        };
+        let offer = tokio::select! {
             biased;
             offer = answer => offer.ok(),
-            () = self.sleep(asking.patience) => None,
+            () = patience => None,
+        };
+        let mut window = window.lock();
+        match offer {
+            Some(Offer::Blocks(_) | Offer::Piece(_)) => {
+                window.answered(peer, LONG_BYTES, self.now())
+            }
+            _ => window.give_up(self.now()),
         }
+        offer
     }
 
     /// Asks the same peer for the rest of a gap's first block, which is not checked.

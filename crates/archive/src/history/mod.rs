@@ -134,6 +134,8 @@ struct Shared {
     wants: mpsc::UnboundedSender<(u8, Want)>,
     /// The peer that was asked last, and the way to the backfill that waits for it.
     asked: Mutex<Option<(u8, oneshot::Sender<Offer>)>>,
+    /// Whether that peer's answer is arriving.
+    window: Mutex<tallyport_net::Window>,
 }
 
 impl History {
@@ -157,6 +159,7 @@ impl History {
             backfilling: Notify::new(),
             listing: Notify::new(),
             asked: Mutex::new(None),
+            window: Mutex::new(tallyport_net::Window::new(Duration::ZERO)),
             is_store_slow: AtomicBool::new(false),
             store,
             wants,

@@ -90,7 +90,9 @@ impl<T> Lines<T> {
                 let share = out.min(into).min(queue.bytes - queue.carried);
                 ways(link).into_iter().for_each(|way| spare[way] -= share);
                 queue.carried += share;
-                while let Some((bytes, frame)) = queue.frames.pop_front_if(|it| it.0 <= queue.carried) {
+                while let Some((bytes, frame)) =
+                    queue.frames.pop_front_if(|it| it.0 <= queue.carried)
+                {
                     (queue.carried, queue.bytes) = (queue.carried - bytes, queue.bytes - bytes);
                     whole.push(frame);
                 }

@@ -114,8 +114,18 @@ impl Wire {
         tap: impl Fn(Host, Peer, &Bytes) + Send + 'static,
     ) -> Self {
         let (plugs, flights, arrivals, lines, digest) = Default::default();
-        let state =
-            State { rng, latency, swift, weather, plugs, serial: 0, flights, arrivals, lines, digest };
+        let state = State {
+            rng,
+            latency,
+            swift,
+            weather,
+            plugs,
+            serial: 0,
+            flights,
+            arrivals,
+            lines,
+            digest,
+        };
         let shared =
             Shared { genesis, time: time.clone(), state: Mutex::new(state), bell: Notify::new() };
         let wire = Self(Arc::new(shared));

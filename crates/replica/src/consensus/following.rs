@@ -54,7 +54,9 @@ impl Consensus {
         let added = cx.chain.add_header(peer, header, self.view, cx.host.clock.elapsed());
         let Some(digest) = added else { return };
         // A correct leader has then seen more become final than we have, and liars can keep that from us.
-        if cx.chain.candidate(&digest).is_some_and(|block| cx.chain.awaits_finality(block)) {
+        if !cx.is_far_behind
+            && cx.chain.candidate(&digest).is_some_and(|block| cx.chain.awaits_finality(block))
+        {
             cx.post.to_peers([peer], &PeerMessage::WantChain(cx.chain.tip().height));
         }
         // What is left to do starts now, while the leader's vote is on its way to its disk.

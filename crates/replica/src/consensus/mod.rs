@@ -90,6 +90,8 @@ pub(crate) struct Context<'a> {
     pub pacemaker: &'a mut Pacemaker,
     pub relay: &'a mut Relay,
     pub rng: &'a mut ChaCha20Rng,
+    /// Whether final blocks are being fetched in bulk, from each peer in turn.
+    pub is_far_behind: bool,
 }
 
 /// An open question of the engine's.
@@ -246,7 +248,7 @@ impl Consensus {
         if vote.kind == VoteKind::Nullify {
             self.trust.doubt(vote.view, &cx.host.network, cx.host.clock.elapsed(), cx.rng);
             // A peer that has heard our pile is final does not wait out a leader's pause.
-            if cx.chain.is_piled() {
+            if cx.chain.is_piled() && !cx.is_far_behind {
                 cx.post.to_peers([peer], &PeerMessage::WantChain(cx.chain.tip().height));
             }
         }

@@ -69,7 +69,8 @@ impl Node {
     }
 
     fn fetch(&mut self, missing: Vec<Digest>) -> Option<Duration> {
-        self.post.deliver(self.sync.fetch(&self.host, &self.chain, missing, &mut self.rng));
+        let Self { host, post, chain, sync, rng, .. } = self;
+        post.deliver(sync.fetch(host, chain, post, missing, rng));
         self.sync.next_fetch_due()
     }
 
@@ -193,7 +194,8 @@ impl Node {
         while let Some(probe) = self.inspection.next_probe() {
             _ = probe.send(self.vitals());
         }
-        self.post.deliver(self.sync.tend_download(now));
+        self.post.deliver(self.sync.tend_download(&self.host, &self.post));
+        self.storage.history().look(|it| self.post.arriving(it));
         self.sync.expire_exports(now);
         self.mempool.tick(now);
         let settled = self.chain.ledger().settled();

@@ -71,6 +71,9 @@ impl Node {
             self.on_started(peer);
             self.show_term_to(sender);
         }
+        if matches!(message, Chain(_) | Pruned) {
+            self.sync.heard_answer(sender, frame_bytes, now);
+        }
         // It may be about to go on from a snapshot, which has none.
         if matches!(message, Rejoin(_) | WantChunk(ChunkRequest::Start { .. })) {
             self.offer_jumps(peer);

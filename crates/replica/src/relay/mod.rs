@@ -7,8 +7,10 @@
 //! | `relayer` | The slices of this shard's streams, and when they are repeated |
 //! | `deputies` | Which replica sends a new one |
 //! | `copies` | Which replicas send one that must not be lost |
+//! | `bulk` | How much of a move's copy is on its way |
 //! | `proofs` | Other shards' proofs, for clients that talk only to this one |
 
+mod bulk;
 mod copies;
 mod deputies;
 mod proofs;

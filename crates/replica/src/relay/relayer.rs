@@ -9,6 +9,7 @@
 //! at all is being acknowledged, it goes to the likely proposer too. See [`Route::urgency`].
 //!
 //! All of that goes by blocks, and by one sender. Where it would take too long, there are also [`copies`].
+//! A stream with a move's copy in it is [too heavy](super::bulk) to be repeated so often.
 //!
 //! With its finalize vote each replica gives the proposer its [tags](Tags) on those streams'
 //! heads, and gives each [deputy](crate::relay::deputies) its share. They go in the slices, and spare
@@ -25,12 +26,17 @@ use std::{iter::zip, mem, ops::Range, time::Duration};
 use rand::{Rng, seq::IteratorRandom};
 use tallyport_ledger::{Branch, Ledger};
 use tallyport_protocol::{
-    ByShard, Certificate, Delivery, Digest, Evidence, Header, Network, QUORUM, REPLICAS, ReplicaId,
-    ShardId, TaggedHead, Tags, Vote,
+    Batch, ByShard, Certificate, Delivery, Digest, Evidence, Header, Message, Network, QUORUM,
+    REPLICAS, ReplicaId, ShardId, TaggedHead, Tags, Vote,
     leaders::{self, Rotation},
 };
 
-use super::{Relay, copies, deputies::deputy};
+use super::{
+    Relay,
+    bulk::{Bulk, Turn},
+    copies,
+    deputies::deputy,
+};
 use crate::{
     chain::Chain,
     host::Host,
@@ -95,6 +101,8 @@ struct Route {
     answered: u64,
     /// When copies were last sent, and how often that has been since the latest block.
     copied: (Duration, usize),
+    /// Its pace, while it has more of a copy than fits a batch.
+    bulk: Option<Bulk>,
 }
 
 /// Why a block's slice is sent, which decides who gets it.
@@ -167,6 +175,26 @@ impl Route {
         }
     }
 
+    /// Notes whether a final block leaves the stream heavy with a copy, and says what that lets it send.
+    fn turn(
+        &mut self,
+        ledger: &Ledger,
+        receiver: ShardId,
+        now: Duration,
+        interval: Duration,
+    ) -> Turn {
+        let is_heavy = ledger.unacknowledged_weight(receiver, usize::MAX) > Batch::MAX_WEIGHT
+            && ledger.unacknowledged_messages(receiver).any(|it| matches!(it, Message::Part(_)));
+        let acknowledged = ledger.unacknowledged(receiver).start;
+        match &mut self.bulk {
+            Some(bulk) if is_heavy => bulk.turn(acknowledged, now, interval),
+            bulk => {
+                *bulk = is_heavy.then(|| Bulk::new(acknowledged, now));
+                if is_heavy { Turn::Next } else { Turn::Free }
+            }
+        }
+    }
+
     /// Whether an acknowledgement of so many batches is to go by itself. Where batches have lately
     /// gone the other way, the next is likely to carry it in time.
     fn owes_acknowledgement(&self, received: u64, now: Duration, patience: Duration) -> bool {
@@ -210,10 +238,16 @@ impl Relayer {
     }
 
     /// The latest final block's slice, with as much as the receiver is likely to take.
-    fn slice(&self, ledger: &Ledger, receiver: ShardId, certificate: &Certificate) -> PeerMessage {
+    fn slice(
+        &self,
+        ledger: &Ledger,
+        receiver: ShardId,
+        most: u32,
+        certificate: &Certificate,
+    ) -> PeerMessage {
         let window =
             (WINDOW + BLOCKS_IN_FLIGHT * self.routes[receiver.index()].acknowledged.1) as usize;
-        let room = ledger.unacknowledged_weight(receiver, window).max(LIGHT_SLICE);
+        let room = ledger.unacknowledged_weight(receiver, window).max(LIGHT_SLICE).min(most);
         let mut slice = Box::new(ledger.slice(receiver, room, certificate));
         if room > SLICE_WEIGHT && borsh::object_length(&slice).ok() > Some(SLICE_BYTES * 3 / 4) {
             *slice = ledger.slice(receiver, SLICE_WEIGHT, certificate);
@@ -225,11 +259,16 @@ impl Relayer {
     /// Begins a round of [`copies`]. Returns ours, if we have a part in it.
     fn copy(&mut self, host: &Host, chain: &Chain, receiver: ShardId) -> Option<Envelope> {
         let (ledger, certificate) = (chain.ledger(), chain.certificate()?);
-        let Route { heard, copied, .. } = &mut self.routes[receiver.index()];
+        let Route { heard, copied, bulk, .. } = &mut self.routes[receiver.index()];
         let (_, round) = mem::replace(copied, (host.clock.elapsed(), copied.1 + 1));
         let (timing, block) = (host.network.timing(), ledger.header());
         let taker = copies::recipient(timing, block, *heard, self.me.index, round)?;
-        Some(Envelope::Outsiders(receiver, vec![taker], self.slice(ledger, receiver, certificate)))
+        let most = if bulk.is_some() { Batch::MAX_WEIGHT } else { u32::MAX };
+        Some(Envelope::Outsiders(
+            receiver,
+            vec![taker],
+            self.slice(ledger, receiver, most, certificate),
+        ))
     }
 
     /// The two replicas of another shard that are likely to propose next. Any will do for a shard
@@ -344,8 +383,15 @@ impl Relay {
             let received = ledger.settled().received(receiver);
             let is_owed = route.owes_acknowledgement(received, now, patience[0]);
             let has_news = received > route.answered || !ledger.unacknowledged(receiver).is_empty();
+            let turn = route.turn(ledger, receiver, now, intervals[1]);
+            let (urgency, most) = match (turn, route.bulk.map_or(u32::MAX, |it| it.room())) {
+                (Turn::Free, room) => (urgency, room),
+                (Turn::Next, room) => (Some(Urgency::New), room),
+                (Turn::Repeat, room) => (Some(Urgency::Stuck), room),
+                (Turn::Wait, _) => ((received > route.answered).then_some(Urgency::New), 0),
+            };
             route.copied.1 = 0;
-            if has_news && copies::is_far(timing) {
+            if has_news && copies::is_far(timing) && turn != Turn::Wait {
                 route.answered = received;
                 envelopes.extend(self.relayer.copy(host, chain, receiver));
             }
@@ -362,7 +408,7 @@ impl Relay {
             }
             let likely = route.likely_proposers(host.me, now_ms, &host.network);
             let likely = likely.filter(|_| urgency != Urgency::Overdue).map(|[first, _]| first);
-            let slice = self.relayer.slice(ledger, receiver, certificate);
+            let slice = self.relayer.slice(ledger, receiver, most, certificate);
             // After a block with little work, none may come soon that would repeat it.
             let is_lone =
                 !is_busy && matches!(&slice, PeerMessage::Slice(it) if it.delivery.transfers() > 0);
@@ -383,7 +429,10 @@ impl Relay {
         let silence = copies::silence(owed_streams) + 2 * interval.saturating_sub(usual);
         let (now, relayer) = (host.clock.elapsed(), &mut self.relayer);
         let copy = |receiver: ShardId| {
-            let is_due = relayer.routes[receiver.index()].is_silent(now, silence);
+            let route = &relayer.routes[receiver.index()];
+            // A heavy slice has been repeated once by then.
+            let is_due =
+                route.is_silent(now, if route.bulk.is_some() { 2 * silence } else { silence });
             is_due.then(|| relayer.copy(host, chain, receiver))?
         };
         chain.ledger().network().shards().filter_map(copy).collect()

@@ -2,12 +2,15 @@
 //!
 //! A peer that would catch up [sooner](Storage::is_snapshot_quicker) by a snapshot is invited to download one. It gets
 //! its blocks all the same, so it loses nothing if it may not jump, or if the download fails.
+//!
+//! An answer may be long, so every question for final blocks waits for room in a [`Window`].
 
 use std::{iter, mem, sync::Arc, time::Duration};
 
 use futures::future::try_join_all;
 use rand::{CryptoRng, Rng, seq::IndexedRandom};
 use tallyport_archive::history::History;
+use tallyport_net::Window;
 use tallyport_protocol::{
     Block, CONTACTS, Certificate, Digest, FAULTS, ReplicaId, SignatureBatch, decode,
 };
@@ -26,7 +29,7 @@ use crate::{
 /// How long a block may be missing before it is asked for. Usually it is on its way.
 const GRACE: Duration = Duration::from_millis(15);
 
-/// How long a peer has to answer before the next is asked. A late answer still counts.
+/// How long a peer has to begin its answer before the next is asked. A late answer still counts.
 const PATIENCE: Duration = Duration::from_millis(60);
 
 /// The pause between answers while a large snapshot is on its way, which their execution would hold up.
@@ -55,8 +58,9 @@ const MAX_WANTED: usize = 4;
 /// A block, and its certificate if it has one of its own.
 pub(crate) type FinalBlock = (Arc<Block>, Option<Certificate>);
 
-#[derive(Default)]
 pub(super) struct Fetcher {
+    /// The questions for final blocks.
+    window: Window,
     /// Blocks that a quorum has vouched for and that are not here.
     missing: Vec<Digest>,
     /// When to ask next, while there is anything to ask.
@@ -67,6 +71,14 @@ pub(super) struct Fetcher {
     peer: u8,
     /// Whose questions are being answered from the log. Each may have one at a time.
     answering: [bool; CONTACTS],
+}
+
+impl Default for Fetcher {
+    fn default() -> Self {
+        let (missing, due, has_asked, peer) = Default::default();
+        let (window, answering) = (Window::new(PATIENCE), [false; CONTACTS]);
+        Self { window, missing, due, has_asked, peer, answering }
+    }
 }
 
 /// Whether retired keys and liars could have made one of these certificates.
@@ -81,15 +93,31 @@ impl Synchronizer {
         &mut self,
         host: &Host,
         chain: &Chain,
+        post: &Post,
         missing: Vec<Digest>,
         rng: &mut impl Rng,
     ) -> Vec<Envelope> {
         let (fetcher, now) = (&mut self.fetcher, host.clock.elapsed());
         fetcher.missing = missing;
         if fetcher.missing.is_empty() && self.rejoin.is_none() {
-            (fetcher.due, fetcher.has_asked) = (None, false);
+            if fetcher.due.take().is_some() {
+                (fetcher.window, fetcher.has_asked) = (Window::new(PATIENCE), false);
+            }
         } else if *fetcher.due.get_or_insert(now + GRACE) <= now {
-            (fetcher.peer, fetcher.due) = (next_peer(fetcher.peer, host.me), Some(now + PATIENCE));
+            let Fetcher { window, peer, .. } = fetcher;
+            window.look(|it| post.arriving(it), now);
+            let has_room = window.has_room(now);
+            fetcher.due = Some(now + PATIENCE);
+            if !has_room && window.is_in_bulk(now) {
+                return Vec::new();
+            }
+            *peer = next_peer(*peer, host.me);
+            while has_room && window.is_open(host.me.shard.replica(*peer), now) {
+                *peer = next_peer(*peer, host.me);
+            }
+            if has_room {
+                window.asked(host.me.shard.replica(*peer), now);
+            }
             let wanted = match &fetcher.missing[..] {
                 few if few.len() <= MAX_WANTED => few.to_vec(),
                 many => many.sample(rng, MAX_WANTED).copied().collect(),
@@ -101,7 +129,7 @@ impl Synchronizer {
                 true => Envelope::Shard(PeerMessage::WantBlock(digest)),
                 false => Envelope::to_peer(fetcher.peer, PeerMessage::WantBlock(digest)),
             };
-            return wanted.into_iter().map(ask).chain([chain]).collect();
+            return wanted.into_iter().map(ask).chain(has_room.then_some(chain)).collect();
         }
         Vec::new()
     }
@@ -111,6 +139,16 @@ impl Synchronizer {
         let peers = iter::successors(Some(me.index), |&peer| Some(next_peer(peer, me))).skip(1);
         let ask = |peer| Envelope::to_peer(peer, PeerMessage::WantChain(chain.tip().height));
         peers.take(FAULTS + 1).map(ask).collect()
+    }
+
+    /// Notes that a peer has answered a question for final blocks, with a frame of this length.
+    pub fn heard_answer(&mut self, peer: ReplicaId, bytes: usize, now: Duration) {
+        self.fetcher.window.answered(peer, bytes, now);
+    }
+
+    /// Whether long answers are being fetched, so that any other question for final blocks would bring a copy.
+    pub fn is_fetching_in_bulk(&self, now: Duration) -> bool {
+        self.fetcher.window.is_in_bulk(now)
     }
 
     /// When to ask again.

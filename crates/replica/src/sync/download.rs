@@ -7,6 +7,9 @@
 //! f + 1 run at once, so one of them is always free for a correct peer. A replica that has many accounts already begins
 //! with as much more time and bytes, or every peer would make a snapshot in vain.
 //!
+//! While a chunk is arriving it is not asked for again, and its try's time stands still. A liar that trickles for ever
+//! keeps only its own place among the f + 1.
+//!
 //! A snapshot has no decisions, so some correct replica must execute each block and see it final,
 //! or its outcomes are lost. Three correct replicas have logged each final block. None of them jumps
 //! over a block that it has logged, unless more than f peers say that they hold its history. Until
@@ -22,11 +25,12 @@
 //! the three, and had already gone past them. The first of the three to do so saw them final, or had a
 //! correct peer's word. The nonce of a replica that waits makes landmarks even in an idle shard.
 
-use std::{collections::BTreeMap, ops::Range, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, mem, ops::Range, sync::Arc, time::Duration};
 
 use rand::CryptoRng;
 use tallyport_archive::history::Custody;
 use tallyport_ledger::Ledger;
+use tallyport_net::Window;
 use tallyport_protocol::{
     Block, Certificate, Certified, FAULTS, REPLICAS, usual_room,
     wire::{Chunk, ChunkRequest, MAX_SNAPSHOT_BYTES},
@@ -36,7 +40,7 @@ use super::{Synchronizer, blocks::is_final, exports::IDLE};
 use crate::{
     chain::{Chain, WORKING_DEPTH, needs_finality},
     host::Host,
-    messages::{Envelope, PeerMessage},
+    messages::{Envelope, PeerMessage, Post},
 };
 
 /// The time and the bytes that one peer gets for its snapshot, before another peer has its turn.
@@ -86,6 +90,9 @@ struct Download {
     deadline: Duration,
     /// The question that is open, and when it was last put.
     asked: (ChunkRequest, Duration),
+    /// Whether its answer is arriving, and when that was last looked at.
+    window: Window,
+    looked: Duration,
     /// The verified header, once the first chunk has come.
     certified: Option<Certified>,
     bytes: Vec<u8>,
@@ -179,15 +186,20 @@ impl Synchronizer {
     }
 
     /// Ends tries that are over their time, and repeats questions that have gone unanswered.
-    pub fn tend_download(&mut self, now: Duration) -> Vec<Envelope> {
+    pub fn tend_download(&mut self, host: &Host, post: &Post) -> Vec<Envelope> {
+        let now = host.clock.elapsed();
         let (patience, mut late, mut repeats) = (self.downloads.patience(), Vec::new(), Vec::new());
         if !self.is_fetching() {
             self.downloads = Downloads::default();
         }
-        for (&peer, Download { deadline, asked: (request, when), .. }) in
+        for (&peer, Download { deadline, asked: (request, when), window, looked, .. }) in
             &mut self.downloads.current
         {
-            if *deadline <= now {
+            let since = now - mem::replace(looked, now);
+            window.look(|it| post.arriving(it), now);
+            if window.is_arriving(host.me.shard.replica(peer), now) {
+                (*deadline, *when) = (*deadline + since, now);
+            } else if *deadline <= now {
                 late.push(peer);
             } else if *when + patience <= now {
                 repeats.push(Envelope::to_peer(peer, PeerMessage::WantChunk(*request)));
@@ -219,12 +231,16 @@ impl Synchronizer {
             ChunkRequest::Start { min_height },
             now + FIRST_TIME_BUDGET * self.downloads.budgets(),
         );
+        let mut window = Window::new(Duration::ZERO);
+        window.asked(chain.tip().shard.replica(peer), now);
         self.downloads.current.insert(
             peer,
             Download {
                 began: now,
                 deadline,
                 asked: (start, now),
+                window,
+                looked: now,
                 certified: None,
                 bytes: Vec::new(),
             },

@@ -30,7 +30,10 @@ const FRESH_MAKINGS: u32 = 8;
 /// For how long one is kept after its last use.
 pub(super) const IDLE: Duration = Duration::from_secs(2);
 
-/// Each asker's snapshot, and when it last asked.
+/// The same while it has more chunks. One may take so long on a narrow line that others share.
+const UNFINISHED_IDLE: Duration = Duration::from_secs(15);
+
+/// Each asker's snapshot, and until when it is kept.
 #[derive(Default)]
 pub(super) struct Exports(BTreeMap<Peer, (Arc<Export>, Duration)>);
 
@@ -84,12 +87,15 @@ impl Exports {
                 (held.filter(|export| export.certified.header.height == height)?, offset)
             }
         };
-        self.0.insert(asker, (export.clone(), host.clock.elapsed()));
+        self.0.insert(asker, (export.clone(), host.clock.elapsed() + IDLE));
         let Some((bytes, _)) = export.contents.clone().now_or_never() else {
             let again = ChunkRequest::Continue { height: export.certified.header.height, offset };
             return Some(Exported::Later(again, export.contents.clone().map(drop).boxed()));
         };
         let rest = bytes.get(usize::try_from(offset).ok()?..)?;
+        if rest.len() > CHUNK_BYTES {
+            self.0.insert(asker, (export.clone(), host.clock.elapsed() + UNFINISHED_IDLE));
+        }
         Some(Exported::Now(Some(Box::new(Chunk {
             certified: export.certified.clone(),
             total_bytes: bytes.len() as u64,
@@ -138,7 +144,7 @@ impl Exports {
 
     pub fn expire(&mut self, now: Duration) {
         let waiting = self.0.values_mut().filter(|(export, _)| export.is_being_made());
-        waiting.for_each(|(_, asked)| *asked = now);
-        self.0.retain(|_, (_, asked)| now < *asked + IDLE);
+        waiting.for_each(|(_, until)| *until = now + IDLE);
+        self.0.retain(|_, (_, until)| now < *until);
     }
 }
