@@ -16,6 +16,7 @@ mod keeping;
 mod keys;
 mod lapses;
 mod loads;
+mod long_answers;
 mod long_proofs;
 mod moves;
 mod narrow_line;

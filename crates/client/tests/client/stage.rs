@@ -30,6 +30,8 @@ struct Replicas {
     heard: Vec<(ReplicaId, ToReplica)>,
     script: Option<Script>,
     killed: Vec<ReplicaId>,
+    /// Until when a frame is arriving from these.
+    arrivals: BTreeMap<ReplicaId, Instant>,
     /// Whom the client has sent to and not hung up on, and the most that there have been.
     links: (BTreeSet<ReplicaId>, usize),
     /// It answers the pings that the script does not.
@@ -81,6 +83,11 @@ impl Links for Wires {
         replicas.heard.push((replica, message));
         replicas.links.0.insert(replica);
         replicas.links.1 = replicas.links.1.max(replicas.links.0.len());
+    }
+
+    fn arriving(&self, from: ReplicaId) -> usize {
+        let until = self.replicas.lock().unwrap().arrivals.get(&from).copied();
+        until.map_or(0, |it| it.saturating_duration_since(Instant::now()).as_millis() as usize)
     }
 
     fn connect(&self, _: ReplicaId) {}
@@ -153,6 +160,11 @@ impl Stage {
         it: impl FnMut(ReplicaId, &ToReplica) -> Option<ToClient> + Send + 'static,
     ) {
         self.wires.replicas.lock().unwrap().script = Some(Box::new(it));
+    }
+
+    /// Has a long frame arrive from a replica for so long.
+    pub fn trickle(&self, from: ReplicaId, duration: Duration) {
+        self.wires.replicas.lock().unwrap().arrivals.insert(from, Instant::now() + duration);
     }
 
     /// Leaves pings to the test.

@@ -2,6 +2,7 @@
 //!
 //! The replicas that have one index share a machine, and each client has its own. A line carries so many bytes
 //! each way in a [`STEP`], and its busy links get equal shares of them, as TCP's connections do.
+//! Some liars *trickle*: each of their long frames is always arriving, and takes many seconds.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -18,6 +19,10 @@ const QUEUE_BYTES: usize = 24 << 20;
 /// What a frame costs beyond its own bytes.
 const HEADER_BYTES: usize = 64;
 
+/// The shortest frame that is trickled, and how much of it goes in each round of a step.
+const TRICKLED_BYTES: usize = 4 << 10;
+const TRICKLE_BYTES: usize = 1;
+
 /// A sender and a recipient.
 type Link = (Host, Host);
 
@@ -25,6 +30,7 @@ pub struct Lines<T> {
     step_bytes: usize,
     /// The machine of each replica's host. Any later host is a machine by itself.
     machines: Vec<usize>,
+    tricklers: Hosts,
     /// Only the busy links have one.
     queues: BTreeMap<Link, Queue<T>>,
     next_step: Duration,
@@ -38,9 +44,9 @@ struct Queue<T> {
 }
 
 impl<T> Lines<T> {
-    pub fn new(mbit_s: usize, machines: Vec<usize>) -> Self {
+    pub fn new(mbit_s: usize, machines: Vec<usize>, tricklers: Hosts) -> Self {
         let step_bytes = mbit_s * STEP.as_micros() as usize / 8;
-        Self { step_bytes, machines, queues: BTreeMap::new(), next_step: Duration::ZERO }
+        Self { step_bytes, machines, tricklers, queues: BTreeMap::new(), next_step: Duration::ZERO }
     }
 
     pub fn push(&mut self, now: Duration, link: Link, bytes: usize, frame: T) {
@@ -88,6 +94,9 @@ impl<T> Lines<T> {
             self.queues.retain(|link, queue| {
                 let [out, into] = ways(link).map(|way| before[way] / users[way]);
                 let share = out.min(into).min(queue.bytes - queue.carried);
+                let is_trickled =
+                    self.tricklers.contains(link.0) && queue.frames[0].0 >= TRICKLED_BYTES;
+                let share = if is_trickled { share.min(TRICKLE_BYTES) } else { share };
                 ways(link).into_iter().for_each(|way| spare[way] -= share);
                 queue.carried += share;
                 while let Some((bytes, frame)) =
@@ -109,7 +118,7 @@ mod tests {
 
     #[test]
     fn the_replicas_of_a_machine_share_its_line_and_a_short_frame_passes_on_another_link() {
-        let mut lines = Lines::new(8, vec![0, 1, 2, 0]);
+        let mut lines = Lines::new(8, vec![0, 1, 2, 0], !Hosts::ALL);
         let frames = [((1, 0), 500_000), ((2, 3), 500_000), ((2, 0), 100), ((1, 0), 100)];
         for (number, (link, bytes)) in frames.into_iter().enumerate() {
             lines.push(Duration::ZERO, link, bytes, number);

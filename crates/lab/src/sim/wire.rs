@@ -134,8 +134,8 @@ impl Wire {
     }
 
     /// Gives every machine a line of this width, if any. See [`Lines::new`].
-    pub fn with_lines(self, mbit_s: Option<usize>, machines: Vec<usize>) -> Self {
-        self.0.state.lock().lines = mbit_s.map(|it| Lines::new(it, machines));
+    pub fn with_lines(self, mbit_s: Option<usize>, machines: Vec<usize>, tricklers: Hosts) -> Self {
+        self.0.state.lock().lines = mbit_s.map(|it| Lines::new(it, machines, tricklers));
         self
     }
 

@@ -126,6 +126,7 @@ impl World {
         // Colluders hear first, and are heard first.
         let swift =
             (0..scenario.machines.len()).filter(|&it| scenario.plot(it).is_some()).collect();
+        let tricklers = scenario.lies.keys().copied().filter(|host| host % 2 == 1).collect();
         let machines = scenario.machines.iter().map(|it| it.id.index.into()).collect();
         Self {
             wire: Wire::start(
@@ -137,7 +138,7 @@ impl World {
                 wire_rng,
                 tap,
             )
-            .with_lines(scenario.ground.line_mbit_s(), machines),
+            .with_lines(scenario.ground.line_mbit_s(), machines, tricklers),
             watch,
             shared_store: MemoryStore::default(),
             latest,

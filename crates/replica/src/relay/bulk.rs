@@ -2,8 +2,8 @@
 //!
 //! A slice has all that is unacknowledged, and a copy keeps that at over a megabyte. Each slice crosses to the other shard, is
 //! passed on there, and goes to six more replicas in a block. So such a stream has one slice on its way at a time.
-//! The next goes when that is acknowledged: larger if that was soon, and smaller if not. One that is never acknowledged is
-//! repeated at the smallest size. Only while the largest are acknowledged soon does every block send one, as for any stream.
+//! The next goes when that is acknowledged: larger if that was soon, and smaller if it was late. One that is not acknowledged is
+//! repeated, and smaller. Only while the largest are acknowledged soon does every block send one, as for any stream.
 //!
 //! Every replica works this out for itself from the final blocks, so they nearly always agree.
 
@@ -13,17 +13,17 @@ use tallyport_protocol::Batch;
 
 use crate::messages::SLICE_WEIGHT;
 
-/// The weight of the first slice, and of the smallest. Any batch fits.
-const LEAST_ROOM: u32 = Batch::MAX_WEIGHT;
+/// The most weight in a slice at each pace, and within how many blocks' time it must be acknowledged to earn the next pace.
+/// Any batch fits the first. The second has what one block adds to a copy, and is where a stream begins.
+const PACES: [(u32, u32); 3] = [(Batch::MAX_WEIGHT, 8), (4_500, 6), (SLICE_WEIGHT, 6)];
 
-/// An acknowledgement that takes so many blocks' time is soon, and one that takes over so many is late.
-const SOON_BLOCKS: u32 = 6;
-const LATE_BLOCKS: u32 = 10;
+/// An acknowledgement that takes over so many blocks' time is late.
+const LATE_BLOCKS: u32 = 14;
 
 #[derive(Clone, Copy)]
 pub(super) struct Bulk {
-    /// The most weight in a slice, unless it is over [`SLICE_WEIGHT`].
-    room: u32,
+    /// An index of [`PACES`], or their count while the stream goes as any other.
+    pace: usize,
     /// How many batches had been acknowledged when the last slice went, and when that was.
     sent: (u64, Duration),
 }
@@ -42,35 +42,50 @@ pub(super) enum Turn {
 impl Bulk {
     /// The first slice goes now.
     pub fn new(acknowledged: u64, now: Duration) -> Self {
-        Self { room: LEAST_ROOM, sent: (acknowledged, now) }
+        Self { pace: 1, sent: (acknowledged, now) }
     }
 
     /// The most weight in a slice.
     pub fn room(&self) -> u32 {
-        if self.room > SLICE_WEIGHT { u32::MAX } else { self.room }
-    }
-
-    /// Whether the last slice's acknowledgement is late.
-    fn is_late(&self, now: Duration, interval: Duration) -> bool {
-        now > self.sent.1 + interval * LATE_BLOCKS
+        PACES.get(self.pace).map_or(u32::MAX, |&(room, _)| room)
     }
 
     /// Notes a final block.
     pub fn turn(&mut self, acknowledged: u64, now: Duration, interval: Duration) -> Turn {
-        let (has_moved, is_late) = (acknowledged > self.sent.0, self.is_late(now, interval));
+        let (has_moved, took) = (acknowledged > self.sent.0, now - self.sent.1);
+        let is_late = took > interval * LATE_BLOCKS;
         if is_late {
-            self.room = if has_moved { (self.room / 2).max(LEAST_ROOM) } else { LEAST_ROOM };
-        } else if has_moved && now <= self.sent.1 + interval * SOON_BLOCKS {
-            self.room = (self.room + LEAST_ROOM).min(SLICE_WEIGHT + 1);
+            self.pace = self.pace.min(PACES.len() - 1).saturating_sub(1);
+        } else if has_moved && PACES.get(self.pace).is_some_and(|it| took <= interval * it.1) {
+            self.pace += 1;
         }
         if has_moved || is_late {
             self.sent = (acknowledged, now);
         }
         match (has_moved, is_late) {
-            _ if self.room > SLICE_WEIGHT => Turn::Free,
+            _ if self.pace == PACES.len() => Turn::Free,
             (true, _) => Turn::Next,
             (false, true) => Turn::Repeat,
             (false, false) => Turn::Wait,
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const INTERVAL: Duration = Duration::from_millis(60);
+
+    /// How many of 100 blocks send a slice, and the last one's room, if something is acknowledged every so many blocks.
+    fn sent(every: u32) -> (usize, u32) {
+        let mut bulk = Bulk::new(0, Duration::ZERO);
+        let turns = (1..=100).map(|it| bulk.turn((it / every).into(), INTERVAL * it, INTERVAL));
+        (turns.filter(|&it| it != Turn::Wait).count(), bulk.room())
+    }
+
+    #[test]
+    fn the_later_a_copy_is_acknowledged_the_less_of_it_is_sent() {
+        assert_eq!([4, 10, 1_000].map(sent), [(94, u32::MAX), (10, 4_500), (6, Batch::MAX_WEIGHT)]);
     }
 }

@@ -7,6 +7,7 @@ mod layers;
 mod lookups;
 mod lost_history;
 mod lost_snapshot;
+mod narrow_lines;
 mod pace;
 mod previews;
 mod proposals;

@@ -48,12 +48,16 @@ impl Clock for StageClock {
     }
 }
 
+/// Until when a frame is arriving from each peer.
+pub type Arrivals = Arc<std::sync::Mutex<[Option<Instant>; REPLICAS]>>;
+
 #[derive(Clone)]
 struct Wires {
     send_takes: Duration,
     frames: mpsc::UnboundedSender<(Peer, Bytes)>,
     dials: mpsc::UnboundedSender<ReplicaId>,
     slowings: mpsc::UnboundedSender<ClientId>,
+    arrivals: Arrivals,
 }
 
 impl Links for Wires {
@@ -61,6 +65,11 @@ impl Links for Wires {
         // Time moves on at the first poll, and the replica has had its thread all the while.
         advance(self.send_takes).now_or_never();
         _ = self.frames.send((to, frame));
+    }
+
+    fn arriving(&self, from: ReplicaId) -> usize {
+        let until = self.arrivals.lock().unwrap()[usize::from(from.index)];
+        until.map_or(0, |it| it.saturating_duration_since(Instant::now()).as_millis() as usize)
     }
 
     fn connect(&self, to: ReplicaId) {
@@ -81,6 +90,7 @@ pub struct Stage {
     pub disk: Arc<MemoryDisk>,
     pub store: MemoryStore,
     pub events: mpsc::Sender<Event>,
+    pub arrivals: Arrivals,
     pub dialled: mpsc::UnboundedReceiver<ReplicaId>,
     pub slowed: mpsc::UnboundedReceiver<ClientId>,
     sent: mpsc::UnboundedReceiver<(Peer, Bytes)>,
@@ -141,7 +151,7 @@ impl Stage {
         let (dials, dialled) = mpsc::unbounded_channel();
         let clock = StageClock::default();
         let (slowings, slowed) = mpsc::unbounded_channel();
-        let store = MemoryStore::default();
+        let (store, arrivals) = (MemoryStore::default(), Arrivals::default());
         tokio::spawn(serve(Parts {
             network: network.clone(),
             id: ME,
@@ -150,7 +160,7 @@ impl Stage {
             signer: Arc::new(key.clone()),
             tag_keys: TagKeys::new(network.clone(), ME, key.clone()),
             proposer: Box::new(Honest),
-            links: Wires { send_takes, frames, dials, slowings },
+            links: Wires { send_takes, frames, dials, slowings, arrivals: arrivals.clone() },
             events: received.into(),
             probes: Default::default(),
             disk: disk.clone(),
@@ -162,7 +172,7 @@ impl Stage {
         }));
         let rights = Rights { auditor: true, ..Rights::default() };
         events.try_send(Event::Joined(AUDITOR, rights)).unwrap();
-        Self { network, keyring, clock, disk, store, events, dialled, slowed, sent }
+        Self { network, keyring, clock, disk, store, events, arrivals, dialled, slowed, sent }
     }
 
     pub fn genesis(&self) -> Ledger {
