@@ -50,6 +50,17 @@ impl Window {
         Self { took: self.took.clone(), ..Self::new(self.least_silence) }
     }
 
+    /// Changes how long a replica has to begin its answer.
+    pub fn allow_silence(&mut self, least: Duration) {
+        self.least_silence = least;
+    }
+
+    /// Whether this replica's answer may yet come, even if its question is no longer open.
+    pub fn is_owed(&self, replica: ReplicaId, now: Duration) -> bool {
+        self.is_open(replica, now)
+            || self.questions.get(&replica).is_some_and(|it| now < it.asked + LONGEST_HOLD)
+    }
+
     /// Notes a question, in place of any earlier one to that replica.
     pub fn asked(&mut self, replica: ReplicaId, now: Duration) {
         self.questions.insert(replica, Question { asked: now, bytes: 0, moved: now });

@@ -79,8 +79,8 @@ struct State {
     flights: BTreeMap<(Duration, u64), Flight>,
     /// When each link's latest event arrives.
     arrivals: BTreeMap<(Host, Host), Duration>,
-    /// Each flight that they have is with its latency, and the time until which the weather holds it.
-    lines: Option<Lines<(Flight, Duration, Duration)>>,
+    /// With the host that is beyond them.
+    lines: Option<(Lines<Carried>, Host)>,
     digest: blake3::Hasher,
 }
 
@@ -101,6 +101,9 @@ struct Flight {
     events: mpsc::Sender<Event>,
     event: Event,
 }
+
+/// A flight on a line, its latency, and the time until which the weather holds it.
+pub struct Carried(Flight, Duration, Duration);
 
 impl Wire {
     /// `tap` is shown each frame that reaches a process, with its host and its sender.
@@ -133,9 +136,9 @@ impl Wire {
         wire
     }
 
-    /// Gives every machine a line of this width, if any. See [`Lines::new`].
-    pub fn with_lines(self, mbit_s: Option<usize>, machines: Vec<usize>, tricklers: Hosts) -> Self {
-        self.0.state.lock().lines = mbit_s.map(|it| Lines::new(it, machines, tricklers));
+    /// Gives every machine its line, if there are any. The `checker`'s links stay without a width, since it asks every replica for everything.
+    pub fn with_lines(self, lines: Option<Lines<Carried>>, checker: Host) -> Self {
+        self.0.state.lock().lines = lines.map(|it| (it, checker));
         self
     }
 
@@ -209,12 +212,12 @@ impl Wire {
 impl State {
     fn next_due(&self) -> Option<Duration> {
         let flight = self.flights.first_key_value().map(|((due, _), _)| *due);
-        flight.into_iter().chain(self.lines.as_ref().and_then(Lines::due)).min()
+        flight.into_iter().chain(self.lines.as_ref().and_then(|it| it.0.due())).min()
     }
 
     fn deliver(&mut self, now: Duration, tap: impl Fn(Host, Peer, &Bytes)) -> Option<Duration> {
-        let carried = self.lines.as_mut().map(|it| it.step(now)).unwrap_or_default();
-        for (flight, latency, released) in carried {
+        let carried = self.lines.as_mut().map(|it| it.0.step(now)).unwrap_or_default();
+        for Carried(flight, latency, released) in carried {
             self.fly(flight, released.max(now) + latency);
         }
         while let Some(first) = self.flights.first_entry().filter(|first| first.key().0 <= now) {
@@ -344,8 +347,10 @@ impl State {
         let bytes = if let Event::Frame(_, frame) = &event { frame.len() } else { 0 };
         let flight = Flight { link, events: plug.events.clone(), event };
         match &mut self.lines {
-            Some(lines) => lines.push(now, link, bytes, (flight, latency, released)),
-            None => self.fly(flight, released + latency),
+            Some((lines, checker)) if ![link.0, link.1].contains(checker) => {
+                lines.push(now, link, bytes, Carried(flight, latency, released))
+            }
+            _ => self.fly(flight, released + latency),
         }
     }
 
@@ -358,7 +363,7 @@ impl State {
 
     fn drop_flights(&mut self, link: (Host, Host)) {
         self.flights.retain(|_, flight| flight.link != link);
-        self.lines.iter_mut().for_each(|it| it.clear(link));
+        self.lines.iter_mut().for_each(|it| it.0.clear(link));
     }
 }
 
@@ -380,7 +385,7 @@ impl Links for Socket {
 
     fn arriving(&self, from: ReplicaId) -> usize {
         let state = self.wire.0.state.lock();
-        let Some(lines) = &state.lines else { return 0 };
+        let Some((lines, _)) = &state.lines else { return 0 };
         let senders = state.resolve(self.host, Peer::Replica(from));
         senders.iter().map(|it| lines.arriving((it, self.host))).sum()
     }

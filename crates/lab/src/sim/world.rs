@@ -19,6 +19,7 @@ use super::{
     clients::RECOVERY,
     findings::{Findings, RarePath},
     hosts::Host,
+    lines::Lines,
     quorums::{Age, Quorums},
     scenario::Scenario,
     time::{SKEW_MS, Time},
@@ -128,6 +129,7 @@ impl World {
             (0..scenario.machines.len()).filter(|&it| scenario.plot(it).is_some()).collect();
         let tricklers = scenario.lies.keys().copied().filter(|host| host % 2 == 1).collect();
         let machines = scenario.machines.iter().map(|it| it.id.index.into()).collect();
+        let lines = scenario.ground.line_mbit_s().map(|it| Lines::new(it, machines, tricklers));
         Self {
             wire: Wire::start(
                 &time,
@@ -138,7 +140,7 @@ impl World {
                 wire_rng,
                 tap,
             )
-            .with_lines(scenario.ground.line_mbit_s(), machines, tricklers),
+            .with_lines(lines, scenario.auditor_host()),
             watch,
             shared_store: MemoryStore::default(),
             latest,

@@ -143,7 +143,11 @@ impl Node {
     /// Starts it at once, since the marker shows that no vote has been lost.
     pub(super) fn carry_on(&mut self, mark: Mark) {
         self.sync.carry_on(&self.chain, self.host.clock.elapsed());
-        self.post.deliver(self.sync.ask_for_missed(self.host.me, &self.chain));
+        self.post.deliver(self.sync.ask_for_missed(
+            self.host.me,
+            &self.chain,
+            self.host.clock.elapsed(),
+        ));
         self.with_consensus(|_, cx| cx.inherit(mark.notes));
         self.start_engine(iter::empty());
         self.post.to_shard(&PeerMessage::Back);

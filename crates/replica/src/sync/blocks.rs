@@ -12,7 +12,7 @@ use rand::{CryptoRng, Rng, seq::IndexedRandom};
 use tallyport_archive::history::History;
 use tallyport_net::Window;
 use tallyport_protocol::{
-    Block, CONTACTS, Certificate, Digest, FAULTS, ReplicaId, SignatureBatch, decode,
+    Block, CONTACTS, Certificate, Digest, FAULTS, REPLICAS, ReplicaId, SignatureBatch, decode, term,
 };
 
 use super::{Synchronizer, next_peer};
@@ -31,6 +31,13 @@ const GRACE: Duration = Duration::from_millis(15);
 
 /// How long a peer has to begin its answer before the next is asked. A late answer still counts.
 const PATIENCE: Duration = Duration::from_millis(60);
+
+/// The same for a replica that is so many views behind. Its answers are long, and a crowded line may be slow to begin one.
+const FAR_PATIENCE: Duration = Duration::from_millis(400);
+const FAR_VIEWS: u64 = 64;
+
+/// For so long a peer is not sent the same long answer again, since the first may still be on its way.
+const REPEAT_PAUSE: Duration = Duration::from_secs(2);
 
 /// The pause between answers while a large snapshot is on its way, which their execution would hold up.
 const DOWNLOAD_PAUSE: Duration = Duration::from_millis(500);
@@ -71,14 +78,22 @@ pub(super) struct Fetcher {
     peer: u8,
     /// Whose questions are being answered from the log. Each may have one at a time.
     answering: [bool; CONTACTS],
+    /// After which height each peer's latest long answer began, and when it was sent.
+    sent: [Option<(u64, Duration)>; CONTACTS],
 }
 
 impl Default for Fetcher {
     fn default() -> Self {
         let (missing, due, has_asked, peer) = Default::default();
         let (window, answering) = (Window::new(PATIENCE), [false; CONTACTS]);
-        Self { window, missing, due, has_asked, peer, answering }
+        Self { window, missing, due, has_asked, peer, answering, sent: [None; CONTACTS] }
     }
+}
+
+/// Whether a block is known to be final that is far beyond the tip. Views leap from one term to the next.
+fn is_far_behind(chain: &Chain) -> bool {
+    let (own, known) = (chain.tip().view, chain.latest_final_view());
+    known > own.max(term::start_of(known)) + FAR_VIEWS
 }
 
 /// Whether retired keys and liars could have made one of these certificates.
@@ -105,6 +120,8 @@ impl Synchronizer {
             }
         } else if *fetcher.due.get_or_insert(now + GRACE) <= now {
             let Fetcher { window, peer, .. } = fetcher;
+            let is_far = is_far_behind(chain);
+            window.allow_silence(if is_far { FAR_PATIENCE } else { PATIENCE });
             window.look(|it| post.arriving(it), now);
             let has_room = window.has_room(now);
             fetcher.due = Some(now + PATIENCE);
@@ -112,10 +129,14 @@ impl Synchronizer {
                 return Vec::new();
             }
             *peer = next_peer(*peer, host.me);
-            while has_room && window.is_open(host.me.shard.replica(*peer), now) {
-                *peer = next_peer(*peer, host.me);
-            }
             if has_room {
+                let turns = iter::successors(Some(*peer), |&it| Some(next_peer(it, host.me)));
+                let mut free = turns
+                    .take(REPLICAS - 1)
+                    .map(|it| host.me.shard.replica(it))
+                    .filter(|&it| !window.is_open(it, now));
+                let unowed = free.clone().find(|&it| is_far && !window.is_owed(it, now));
+                *peer = unowed.or(free.next()).map_or(*peer, |it| it.index);
                 window.asked(host.me.shard.replica(*peer), now);
             }
             let wanted = match &fetcher.missing[..] {
@@ -135,9 +156,12 @@ impl Synchronizer {
     }
 
     /// What a replica that goes on at once asks of f + 1 peers, since it has probably missed blocks. One of them is correct.
-    pub fn ask_for_missed(&self, me: ReplicaId, chain: &Chain) -> Vec<Envelope> {
+    pub fn ask_for_missed(&mut self, me: ReplicaId, chain: &Chain, now: Duration) -> Vec<Envelope> {
         let peers = iter::successors(Some(me.index), |&peer| Some(next_peer(peer, me))).skip(1);
-        let ask = |peer| Envelope::to_peer(peer, PeerMessage::WantChain(chain.tip().height));
+        let ask = |peer| {
+            self.fetcher.window.asked(me.shard.replica(peer), now);
+            Envelope::to_peer(peer, PeerMessage::WantChain(chain.tip().height))
+        };
         peers.take(FAULTS + 1).map(ask).collect()
     }
 
@@ -147,8 +171,8 @@ impl Synchronizer {
     }
 
     /// Whether long answers are being fetched, so that any other question for final blocks would bring a copy.
-    pub fn is_fetching_in_bulk(&self, now: Duration) -> bool {
-        self.fetcher.window.is_in_bulk(now)
+    pub fn is_fetching_in_bulk(&self, chain: &Chain, now: Duration) -> bool {
+        self.is_fetching() && (is_far_behind(chain) || self.fetcher.window.is_in_bulk(now))
     }
 
     /// When to ask again.
@@ -213,7 +237,9 @@ impl Synchronizer {
         peer: u8,
         after: u64,
     ) -> Option<impl Future<Output = Result<(), Error>> + use<>> {
-        if self.fetcher.answering[usize::from(peer)] {
+        let (now, sent) = (host.clock.elapsed(), self.fetcher.sent[usize::from(peer)]);
+        let is_repeat = sent.is_some_and(|(its, when)| its == after && now < when + REPEAT_PAUSE);
+        if is_repeat || self.fetcher.answering[usize::from(peer)] {
             return None;
         }
         let (mut bytes, mut uncertified, mut is_enough) = (0, 0, false);
@@ -246,6 +272,7 @@ impl Synchronizer {
         }
 
         self.fetcher.answering[usize::from(peer)] = true;
+        self.fetcher.sent[usize::from(peer)] = (bytes >= ANSWER_BYTES / 4).then_some((after, now));
         let records = try_join_all(wanted.iter().map(|logged| storage.log().read(logged.position)));
         let (post, history) = (post.clone(), storage.history().clone());
         Some(async move {
