@@ -13,12 +13,16 @@ use tallyport_protocol::Batch;
 
 use crate::messages::SLICE_WEIGHT;
 
-/// The most weight in a slice at each pace, and within how many blocks' time it must be acknowledged to earn the next pace.
-/// Any batch fits the first. The second has what one block adds to a copy, and is where a stream begins.
-const PACES: [(u32, u32); 3] = [(Batch::MAX_WEIGHT, 8), (4_500, 6), (SLICE_WEIGHT, 6)];
+/// The most weight in a slice at each pace. The first fits any batch, and half of what one block adds to a copy.
+const PACES: [u32; 3] = [Batch::MAX_WEIGHT + 500, 4_500, SLICE_WEIGHT];
 
-/// An acknowledgement that takes over so many blocks' time is late.
-const LATE_BLOCKS: u32 = 14;
+/// An acknowledgement that takes over so many blocks' time is late. After the second number the slice counts as lost.
+const LATE_BLOCKS: u32 = 9;
+const LOST_BLOCKS: u32 = 14;
+
+/// How long a pace that was too much is left untried. It doubles each time, since a block that is too long can cost a view.
+const FIRST_PAUSE: Duration = Duration::from_secs(2);
+const LONGEST_PAUSE: Duration = Duration::from_secs(32);
 
 #[derive(Clone, Copy)]
 pub(super) struct Bulk {
@@ -26,6 +30,9 @@ pub(super) struct Bulk {
     pace: usize,
     /// How many batches had been acknowledged when the last slice went, and when that was.
     sent: (u64, Duration),
+    /// When the pace may next rise, and the pause after its next fall.
+    rises: Duration,
+    pause: Duration,
 }
 
 /// What a final block sends of the stream.
@@ -42,27 +49,28 @@ pub(super) enum Turn {
 impl Bulk {
     /// The first slice goes now.
     pub fn new(acknowledged: u64, now: Duration) -> Self {
-        Self { pace: 1, sent: (acknowledged, now) }
+        Self { pace: 0, sent: (acknowledged, now), rises: now, pause: FIRST_PAUSE }
     }
 
     /// The most weight in a slice.
     pub fn room(&self) -> u32 {
-        PACES.get(self.pace).map_or(u32::MAX, |&(room, _)| room)
+        PACES.get(self.pace).copied().unwrap_or(u32::MAX)
     }
 
     /// Notes a final block.
     pub fn turn(&mut self, acknowledged: u64, now: Duration, interval: Duration) -> Turn {
         let (has_moved, took) = (acknowledged > self.sent.0, now - self.sent.1);
-        let is_late = took > interval * LATE_BLOCKS;
-        if is_late {
-            self.pace = self.pace.min(PACES.len() - 1).saturating_sub(1);
-        } else if has_moved && PACES.get(self.pace).is_some_and(|it| took <= interval * it.1) {
-            self.pace += 1;
-        }
-        if has_moved || is_late {
+        let is_lost = took > interval * LOST_BLOCKS;
+        if has_moved || is_lost {
             self.sent = (acknowledged, now);
+            if took <= interval * LATE_BLOCKS {
+                self.pace = (self.pace + usize::from(self.rises <= now)).min(PACES.len());
+            } else if self.pace > 0 {
+                (self.pace, self.rises) = (self.pace.min(PACES.len() - 1) - 1, now + self.pause);
+                self.pause = (2 * self.pause).min(LONGEST_PAUSE);
+            }
         }
-        match (has_moved, is_late) {
+        match (has_moved, is_lost) {
             _ if self.pace == PACES.len() => Turn::Free,
             (true, _) => Turn::Next,
             (false, true) => Turn::Repeat,
@@ -86,6 +94,6 @@ mod tests {
 
     #[test]
     fn the_later_a_copy_is_acknowledged_the_less_of_it_is_sent() {
-        assert_eq!([4, 10, 1_000].map(sent), [(94, u32::MAX), (10, 4_500), (6, Batch::MAX_WEIGHT)]);
+        assert_eq!([4, 10, 1_000].map(sent), [(91, u32::MAX), (10, PACES[0]), (6, PACES[0])]);
     }
 }
