@@ -177,7 +177,9 @@ impl Books {
             (block.network.rules(), &mut self.streams[copying.destination().index()]);
         // One block adds at most a quarter of this, however narrow the rules make a stream.
         let capacity = u64::from(rules.stream_weight.max(rules.block_weight / 2));
-        let is_light = stream.load() <= capacity / 4 && stream.is_prompt(rules);
+        // Transfers wait behind all of the copy that is in the stream, so format 4 puts only a few blocks' worth there.
+        let most = if block.network.has_format_4() { rules.block_weight.into() } else { capacity };
+        let is_light = stream.load() <= capacity.min(most) / 4 && stream.is_prompt(rules);
         let is_full = stream.load() >= capacity;
         // A cooperative that has left adds no more.
         if (is_full && !self.cooperatives[slot].is_shadow()) || !(copying.has_begun || is_light) {
