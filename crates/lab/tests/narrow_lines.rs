@@ -1,0 +1,24 @@
+//! The simulator's seeds on lines that have a width, where some liars trickle.
+
+use std::thread;
+
+use tallyport_known_issue::known_issue;
+use tallyport_lab::sim::{Ground, Setup, simulate, sweep};
+
+#[test]
+fn seeds_on_narrow_lines_keep_every_promise() {
+    let setup = Setup { ground: Ground::Narrow, ..Setup::default() };
+    let summary = sweep(0..6, setup, thread::available_parallelism().unwrap(), |_, _| {});
+    assert!(summary.failures.is_empty(), "{summary}");
+}
+
+/// The cooperatives of these seeds have 180,000 accounts each.
+#[test]
+#[known_issue(T81)]
+fn a_large_copy_on_narrow_lines_fails_no_transfer() {
+    let (ground, amendments, moves) = (Ground::Narrow, true, true);
+    for seed in [8, 12] {
+        let setup = Setup { ground, amendments, moves, ..Setup::default() };
+        assert_eq!(simulate(seed, setup, None).violations, [""; 0], "seed {seed}");
+    }
+}
