@@ -8,8 +8,8 @@
 
 **Cause.** There are three. Every block's slice repeated all that was unacknowledged, and more was sent the later it was. The receiving leader then sent up to 512 KiB to six peers in one block, which takes longer than a view. And the ledger kept up to 1.8 MB of the copy in the stream, ahead of every transfer between those two shards.
 
-**Fix.** Such a stream has one slice on its way, whose size follows how soon it is acknowledged. In format 4 the ledger stops adding to a copy while the stream has 512 KiB. That move now ends in 41 s and fails no payment, but the longest waits 3.7 s where 0.2 s is usual. In format 3 it failed 1.3% of them, after up to 7.4 s. See [the decision](../decisions/a-window-for-long-answers.md).
+**Fix.** Such a stream has one slice on its way, whose size follows how soon it is acknowledged. That move now ends in 44 s, and 1.3% of the others' payments fail, after up to 7.4 s. The third cause remains. [A patch](../unfinished/copy-backlog.patch) for format 4 stops adding to a copy while the stream has 512 KiB. With that limit the move took 41 s and failed no payment, and the longest waited 3.7 s. It was taken out, since one of the ledger's tests of copies (`copies::a_cooperative_…`) then ran for 8 minutes without an end. We guess that a cooperative's own traffic keeps the stream over the limit and starves its copy, so the limit should count only the copy's parts. See [the decision](../decisions/a-window-for-long-answers.md).
 
-**Cost.** On 1,000 Mbit/s that move took 10 s, on a busy machine and before the ledger's change, where the finder had measured 6 s. It was not timed after that change. A copy in format 4 also waits while other traffic alone keeps 8,192 of weight in its stream.
+**Cost.** On 1,000 Mbit/s that move took 10 s, on a busy machine, where the finder had measured 6 s. Others' payments waited for up to 2.8 s.
 
 **Test.** `the_later_a_copy_is_acknowledged_the_less_of_it_is_sent`. `a_large_copy_on_narrow_lines_fails_no_transfer` is marked: it moves 180,000 accounts over 10 Mbit/s, where even one batch of 128 kB takes a leader 0.6 s to send to six peers. Both of its seeds failed before too. In them the stream stays stuck after the storm, and transfers between the two shards abort.

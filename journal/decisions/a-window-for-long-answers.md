@@ -44,7 +44,7 @@ Each figure is from one run, on four cores that other work kept full. The second
 ## What failed
 
 - **Only looking at what arrives.** A site's return then failed 16,974 transfers in one run of two. A replica that lacked 1.2 MB received 12.6 MB, apparently because on a crowded line no answer begins within 60 ms. Hence the longer silence for one that is far behind, and the peer's refusal to repeat.
-- **Larger slices for a copy.** All of these are on 50 Mbit/s with 500,000 accounts, before the ledger's change:
+- **Larger slices for a copy.** All of these are on 50 Mbit/s with 500,000 accounts:
 
 | Weight of a slice | The move | Others' payments that failed | Longest |
 |---|---|---|---|
@@ -53,11 +53,11 @@ Each figure is from one run, on four cores that other work kept full. The second
 | From 4,500 | 58 s | 2.3% | 12.6 s |
 | From 2,500, with pauses before a larger one is tried again | 44 s | 1.3% | 7.4 s |
 
-We had guessed that twice the slice would halve the time. But a leader needs 250 ms to send 256 kB to six peers, which is about its timeout. So the rate is about one batch in a round trip of five blocks, and a transfer waits for the backlog divided by that. Only the ledger can shorten the backlog. With its limit of 512 KiB in format 4, the last row became 41 s, no failure and 3.7 s.
+We had guessed that twice the slice would halve the time. But a leader needs 250 ms to send 256 kB to six peers, which is about its timeout. So the rate is about one batch in a round trip of five blocks, and a transfer waits for the backlog divided by that. Only the ledger can shorten the backlog. With a limit of 512 KiB there, the last row became 41 s, no failure and 3.7 s. But [a test of copies then did not end](../bugs/t81-a-copy-crowds-a-narrow-line.md), so it was taken out.
 
 ## What is left
 
-- **A copy** needs smaller batches on lines under 50 Mbit/s, or a stream of its own that transfers do not wait in. Format 3 keeps its long backlog.
+- **A copy** needs smaller batches on lines under 50 Mbit/s, or a stream of its own that transfers do not wait in. First finish the patch that shortens its backlog.
 - **Streams without a copy** still repeat all that is unacknowledged, so lasting payrolls may jam a line. No sender looks at its own queue.
 - **Not converted:** `upgrade/download.rs`, `relay/proofs/source.rs`, `WantBlock`, and the client's trails, lists and lookups. The pools of one gateway each have places of their own.
 - **Snapshots** come three times over. The tries could race for one chunk, and only the likeliest go on. Their budgets and the history's patience remain as timers, which now stand still or stretch while bytes arrive.

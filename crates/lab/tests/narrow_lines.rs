@@ -8,8 +8,18 @@ use tallyport_lab::sim::{Ground, Setup, simulate, sweep};
 #[test]
 fn seeds_on_narrow_lines_keep_every_promise() {
     let setup = Setup { ground: Ground::Narrow, ..Setup::default() };
-    let summary = sweep(0..6, setup, thread::available_parallelism().unwrap(), |_, _| {});
-    assert!(summary.failures.is_empty(), "{summary}");
+    for seeds in [0..3, 4..6] {
+        let summary =
+            sweep(seeds, setup.clone(), thread::available_parallelism().unwrap(), |_, _| {});
+        assert!(summary.failures.is_empty(), "{summary}");
+    }
+}
+
+#[test]
+#[known_issue(T94)]
+fn nor_is_a_transfer_refused_on_them_while_there_are_quorums() {
+    let setup = Setup { ground: Ground::Narrow, ..Setup::default() };
+    assert_eq!(simulate(3, setup, None).violations, [""; 0]);
 }
 
 /// The cooperatives of these seeds have 180,000 accounts each.

@@ -10,7 +10,6 @@
 //! | A jump of the date takes no time from a reservation | `timers.rs` |
 //! | Notices that are put off keep no reservation's money held | `commit/reservations.rs` |
 //! | A move begins only once the transfers that the last one held back have had time to start | `moving/pause.rs` |
-//! | A copy puts only a few blocks' worth in its stream, ahead of transfers | `moving/copy.rs` |
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 

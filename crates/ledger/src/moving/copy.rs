@@ -31,9 +31,6 @@ use crate::{
 /// A part has about this much, so that it fills at most one batch.
 const PART_BYTES: usize = 30_000;
 
-/// In format 4 a copy waits while its stream has more weight than this, since transfers wait behind all of it.
-const MOST_AHEAD: u64 = 8_192;
-
 /// The most that an index page takes in a part.
 const PAGE_BYTES: usize = 1_048;
 
@@ -180,8 +177,7 @@ impl Books {
             (block.network.rules(), &mut self.streams[copying.destination().index()]);
         // One block adds at most a quarter of this, however narrow the rules make a stream.
         let capacity = u64::from(rules.stream_weight.max(rules.block_weight / 2));
-        let most = if block.network.has_format_4() { MOST_AHEAD } else { capacity };
-        let is_light = stream.load() <= most.min(capacity / 4) && stream.is_prompt(rules);
+        let is_light = stream.load() <= capacity / 4 && stream.is_prompt(rules);
         let is_full = stream.load() >= capacity;
         // A cooperative that has left adds no more.
         if (is_full && !self.cooperatives[slot].is_shadow()) || !(copying.has_begun || is_light) {
