@@ -8,7 +8,7 @@
 
 **Cause.** There are three. Every block's slice repeated all that was unacknowledged, and more was sent the later it was. The receiving leader then sent up to 512 KiB to six peers in one block, which takes longer than a view. And the ledger kept up to 1.8 MB of the copy in the stream, ahead of every transfer between those two shards.
 
-**Fix.** Such a stream has one slice on its way, whose size follows how soon it is acknowledged. That move now ends in 44 s, and 1.3% of the others' payments fail, after up to 7.4 s. The third cause remains. [A patch](../unfinished/copy-backlog.patch) for format 4 stops adding to a copy while the stream has 512 KiB. With that limit the move took 41 s and failed no payment, and the longest waited 3.7 s. It was taken out, since `a_cooperative_of_50_000_accounts_is_copied_in_a_few_blocks` then ran for 8 minutes without an end. We had no time to trace that. The test may only be waiting for a copy whose stream it never acknowledges. A cooperative's own traffic could also keep a stream over the limit, and starve its copy. See [the decision](../decisions/a-window-for-long-answers.md).
+**Fix.** Such a stream has one slice on its way, whose size follows how soon it is acknowledged. That move now ends in 44 s, and 1.3% of the others' payments fail, after up to 7.4 s. The third cause remains. [A patch](../unfinished/copy-backlog.patch) for format 4 stops adding to a copy while the stream has 512 KiB. With that limit the move took 41 s and failed no payment, and the longest waited 3.7 s. It was taken out, since `a_cooperative_of_50_000_accounts_is_copied_in_a_few_blocks` then ran for 8 minutes without an end. That test never acknowledges the stream, and expects 1.4 MB in five blocks, so it would have to be replaced. A cooperative's own traffic could also keep a stream over the limit, and starve its copy. See [the decision](../decisions/a-window-for-long-answers.md).
 
 **Cost.** On 1,000 Mbit/s that move took 10 s, on a busy machine, where the finder had measured 6 s. Others' payments waited for up to 2.8 s.
 
