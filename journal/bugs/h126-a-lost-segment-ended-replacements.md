@@ -15,3 +15,4 @@
 **Test.** `crates/archive/tests/archive/gone.rs`, with liars and with stores that are down.
 
 **What is left.** An independent test, by a language model, lost a shared store whole, with 16 or more segments and their index. `amend seat` then still timed out, in 2 of 2 runs. `find_in_store` returns when it finds no index, before it notes that the segment is lacking, so no peer ever denies having it. No fix has been tried.
+With the old replica dead, 18 or 36 lost segments also left the learner unseated after 280 s, in one run each. Each segment seems to wait 5 s for the dead seat.

@@ -1,6 +1,6 @@
 # T85: a refill of history got nothing over a shared line
 
-**Status.** Fixed, in that the refill ends. It is slower than the line allows.
+**Status.** Open in part. The refill now ends, but takes twice the time that the finder's script allows.
 
 **Found by** an independent test, by a language model.
 

@@ -91,7 +91,9 @@ def test_a_gateway_that_has_no_seat_says_so_until_it_has(tmp_path: Path) -> None
 
 
 def test_a_repeat_pays_without_the_former_shard_or_says_that_it_needs_that(tmp_path: Path) -> None:
-    with Dev(tmp_path) as dev, ExitStack() as stack:
+    # From format 4 on, a reservation declines the debit, so the key would have its outcome.
+    flags = f"--shards 2 --cooperatives 4 --gateways 2 --in-format 3 --port {free_ports(14)}"
+    with Dev(tmp_path, flags) as dev, ExitStack() as stack:
         gateway = Gateway(dev, free_ports(1))
         stack.callback(gateway.kill)
         gateway.start()
