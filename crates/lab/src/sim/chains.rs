@@ -243,8 +243,9 @@ impl Chains {
         if self.moves.advance_copies(ledger) {
             self.last_copy_step = self.time.now();
         }
-        let has_commit = decisions.iter().any(|it| it.outcome == Outcome::Committed);
-        self.bookings.follow([&parent, header], &network, brought_ms, has_commit)?;
+        let commits = decisions.iter().filter(|it| it.outcome == Outcome::Committed);
+        let commits_ms = Vec::from_iter(commits.map(|it| it.key.id.time_ms()));
+        self.bookings.follow([&parent, header], &network, inputs, brought_ms, &commits_ms)?;
         if ledger.settled().fence().is_some_and(|it| Some(it) != fence.as_ref()) {
             stage.iter().for_each(|it| self.findings.reached(it.fence()));
         }
