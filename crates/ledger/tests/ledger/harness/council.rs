@@ -123,9 +123,12 @@ impl World {
             self.amendment(0, Change::Move { cooperative }),
             self.network.shard_of(cooperative).unwrap(),
         );
-        for turn in 0..100 {
+        let mut all = (0..self.network.manifest().cooperatives.len() as u32).map(CooperativeId);
+        if self.network.has_format_4() && all.any(|it| self.network.has_moved_since(it, 0)) {
             // The source rests after an earlier move.
-            self.now_ms += if turn == 50 { 1_000 } else { 0 };
+            self.now_ms += 1_000;
+        }
+        for _ in 0..100 {
             self.try_step(source.0, step(&signed)).unwrap();
             if self.ledgers[source.index()].settled().next_network().epoch() > self.network.epoch()
             {
