@@ -7,6 +7,7 @@
 **Decision.** [`beginnings.rs`](../../crates/ledger/src/beginnings.rs) has the rules.
 
 - A shard of genesis starts from the later of its plan's day and its opening. Unless it has by then booked a block at its own date, its first commit lifts the booked date to that request's own date, if that is within a year of the plan.
+- A cooperative that moves to a shard which is still launching [brings its date at once](../bugs/h130-a-late-launch-stalled-a-move.md), within the same year.
 - An added shard has no date. A cooperative that moves there brings one.
 - A cooperative that is admitted waits until its shard's booked date has caught up. If the shard was empty, it waits instead until that date has reached one which another shard has sent it, and then launches the shard in the same way.
 

@@ -124,11 +124,25 @@ impl Execution<'_> {
         let Some(own) = own.filter(|it| it.is_launching) else { return };
         let commits = self.decisions.iter().filter(|it| it.outcome == Outcome::Committed);
         own.is_launching = commits.clone().next().is_none();
-        let first_ms = self.network.first_booked_ms(self.shard).unwrap_or(0);
-        let first_ms = first_ms.max(self.books.added.least_booked_ms);
+        let latest_ms = self.latest_launch_ms();
         let dates = commits.map(|it| it.key.id.time_ms().min(self.now_ms));
-        let credible = dates.filter(|it| it.saturating_sub(first_ms) <= LATEST_LAUNCH_MS);
-        self.book_from(credible.max().unwrap_or(0));
+        self.book_from(dates.filter(|&it| it <= latest_ms).max().unwrap_or(0));
+    }
+
+    /// The latest date that this shard books at once, without catching up, if a cooperative brings it and its own clocks agree.
+    pub(crate) fn latest_welcome_ms(&self) -> u64 {
+        match &self.books.format_4 {
+            // An empty shard has no period of its own to end, and may have no booked date at all.
+            Some(_) if self.network.residents(self.shard).is_empty() => u64::MAX,
+            // Another shard's booked date bears a launch out as well as a first payment does.
+            Some(own) if own.beginnings.is_launching => self.latest_launch_ms(),
+            _ => 0,
+        }
+    }
+
+    fn latest_launch_ms(&self) -> u64 {
+        let first_ms = self.network.first_booked_ms(self.shard).unwrap_or(0);
+        first_ms.max(self.books.added.least_booked_ms).saturating_add(LATEST_LAUNCH_MS)
     }
 
     fn book_from(&mut self, date_ms: u64) {

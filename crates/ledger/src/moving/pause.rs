@@ -22,7 +22,7 @@
 //! - **Fenced.** No shard both answers a try and has a fence of its round. So any one shard's fence proves that the round's
 //!   move will never be executed, and the council can go on without a shard that is lost.
 //! - **Dated.** No booked date is handed over that the destination would not book by itself within twice [`DATE_SLACK_MS`].
-//!   From format 4 on, an empty destination takes any up to its own date.
+//!   From format 4 on, a destination that is empty or still launching takes any up to its own date.
 //! - **One at a time.** No shard answers while it waits for an earlier move's cooperative.
 //!
 //! `protocol/tests/models/moves` checks these rules.
@@ -386,9 +386,7 @@ impl Execution<'_> {
 
     /// Whether this shard is a destination, and its date is too far behind the source's.
     fn is_behind(&self, parent: &Header, pause: &Pause) -> bool {
-        // An empty shard has no period of its own to end, and may have no booked date at all.
-        let is_empty = self.network.has_format_4() && self.network.residents(self.shard).is_empty();
-        let own_ms = if is_empty { self.now_ms + 2 * DATE_SLACK_MS } else { 0 };
+        let own_ms = self.now_ms.saturating_add(2 * DATE_SLACK_MS).min(self.latest_welcome_ms());
         self.copies(pause).next().is_some()
             && self.booked_in(parent, 2 * DATE_SLACK_MS).max(own_ms) < pause.booked_ms
     }

@@ -2,13 +2,13 @@
 
 use std::array;
 
-use tallyport_protocol::{Change, REPLICAS, ShardId};
+use tallyport_protocol::{Change, CooperativeId, REPLICAS, ShardId};
 
 use crate::{
     amendments::key,
     harness::{
         START_MS, World,
-        council::{LIMITS, chartered_in, with_charter},
+        council::{LIMITS, chartered_in, step, with_charter},
     },
 };
 
@@ -169,4 +169,39 @@ fn newcomers_on_a_shard_that_resumes_from_before_their_admission_are_served() {
     world.restart(lost);
     world.play("block 3 \n block 0 1 2 \n deliver 2>3 \n block 3");
     assert!(world.serves_the_newcomer());
+}
+
+/// A network that is launched so many days after its plan, and in which only shard 1 has had a payment.
+fn launched_late(days: u64) -> World {
+    let mut world = World::with(|manifest| {
+        manifest.planned_ms = Some(START_MS - days * DAY_MS);
+        with_charter(manifest, LIMITS);
+    });
+    world.play("send a 1:0=1 -> 1:1=1 \n expect a committed");
+    world
+}
+
+#[test]
+fn a_cooperative_moves_at_once_to_a_shard_that_is_launching_and_pays_into_no_day_that_is_over() {
+    let mut world = launched_late(10);
+    assert!(world.booked_ms(1) == START_MS && world.booked_ms(2) < START_MS - 9 * DAY_MS);
+    // This id is too old to lift any booked date as far as the source's.
+    world.play("sign b 1:0=1 -> 1:1=1 \n wait 1000");
+    world.copy(1, 2).play("settle").finish_move(1);
+    assert_eq!(world.booked_ms(2), START_MS + 1_000);
+    world.play("submit b \n expect b committed");
+    assert_eq!(world.booked_ms(2), START_MS + 1_000);
+}
+
+#[test]
+fn a_shard_that_is_launching_takes_no_date_beyond_its_own_or_a_year_after_the_plan() {
+    for (days, rewind_ms) in [(10, 2 * DAY_MS), (365, 0)] {
+        let mut world = launched_late(days);
+        world.pass_days(2, "1").play(&format!("rewind {rewind_ms}")).copy(1, 2).play("settle");
+        let moving = step(&world.amendment(0, Change::Move { cooperative: CooperativeId(1) }));
+        world.try_step(1, moving).unwrap();
+        assert!(world.ledgers[1].move_progress().is_paused);
+        assert!(!world.play("settle").ledgers[1].move_progress().is_paused);
+        assert!(world.booked_ms(2) < START_MS - 9 * DAY_MS);
+    }
 }
