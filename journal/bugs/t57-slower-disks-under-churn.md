@@ -20,3 +20,6 @@ The load's own loop was at most 25 ms late, so it was no want of CPU.
 **Tried.** Only the last row. No code was changed.
 
 **Test.** `so_it_is_while_leaders_fail_though_syncs_take_200_ms` is marked.
+
+**Among liars.** `slow_disks` runs 16 seeds at 200 ms and one at 250 ms, with two liars in each shard, in formats 3 and 4. The format changes the network's id, and so each seed's run. All 17 are in time in format 3.
+In format 4, seed 15 at 200 ms takes 10.5 s and aborts one transfer, and the run at 250 ms is late too. Only those two runs are marked.

@@ -54,7 +54,10 @@ fn assert_in_time_under(conditions: Conditions, fsync_us: u32, seed: u64) {
     let explained =
         reasons.iter().filter(|(reason, _)| !reason.is_decline()).map(|(_, count)| count);
     let unknown = latency_ms.failed - explained.sum::<usize>();
-    assert!(unknown == 0 && latency_ms.max < Some(10_000.0), "{latency_ms:?}, {reasons:?}");
+    assert!(
+        unknown == 0 && latency_ms.max < Some(10_000.0),
+        "seed {seed}: {latency_ms:?}, {reasons:?}"
+    );
 }
 
 #[test]
@@ -74,32 +77,44 @@ fn so_they_are_among_such_liars_though_syncs_take_200_ms() {
     assert_in_time_with_syncs_of(200_000, Trouble { faults, strategies, ..Trouble::default() }, 2);
 }
 
-#[test]
-fn whichever_replicas_those_liars_are() {
+/// Another format gives the network another id, and so the same seed another run.
+#[track_caller]
+fn assert_in_time_among_such_liars(format: u32, fsync_us: u32, seed: u64) {
     let (faults, strategies) = (Some(Faults::Colluders), vec![Strategy::Swallow, Strategy::Stall]);
     let trouble = Trouble { faults, strategies, ..Trouble::default() };
-    let conditions =
-        || Conditions { trouble: trouble.clone(), format: Some(3), ..Conditions::default() };
-    (3..=18).for_each(|seed| assert_in_time_under(conditions(), 200_000, seed));
+    let conditions = Conditions { trouble, format: Some(format), ..Conditions::default() };
+    assert_in_time_under(conditions, fsync_us, seed);
+}
+
+#[test]
+fn whichever_replicas_those_liars_are() {
+    (3..=18).for_each(|seed| assert_in_time_among_such_liars(3, 200_000, seed));
+}
+
+/// The one seed of those whose run in format 4 is late.
+const LATE_SEED: u64 = 15;
+
+#[test]
+fn whichever_replicas_they_are_in_format_4() {
+    let seeds = (3..=18).filter(|&seed| seed != LATE_SEED);
+    seeds.for_each(|seed| assert_in_time_among_such_liars(4, 200_000, seed));
+}
+
+#[test]
+#[known_issue(T57)]
+fn and_on_the_remaining_seed_too() {
+    assert_in_time_among_such_liars(4, 200_000, LATE_SEED);
 }
 
 #[test]
 fn and_though_they_take_250_ms() {
-    let (faults, strategies) = (Some(Faults::Colluders), vec![Strategy::Swallow, Strategy::Stall]);
-    let trouble = Trouble { faults, strategies, ..Trouble::default() };
-    assert_in_time_under(
-        Conditions { trouble, format: Some(3), ..Conditions::default() },
-        250_000,
-        2,
-    );
+    assert_in_time_among_such_liars(3, 250_000, 2);
 }
 
-/// Another format gives the network another id, and so the same seed another run.
 #[test]
 #[known_issue(T57)]
-fn in_another_such_run_too() {
-    let (faults, strategies) = (Some(Faults::Colluders), vec![Strategy::Swallow, Strategy::Stall]);
-    assert_in_time_with_syncs_of(250_000, Trouble { faults, strategies, ..Trouble::default() }, 2);
+fn and_though_they_take_250_ms_in_format_4() {
+    assert_in_time_among_such_liars(4, 250_000, 2);
 }
 
 #[test]
