@@ -19,6 +19,9 @@ use tallyport_protocol::{FAULTS, Frame, Header, REPLICAS, Rules};
 /// answers within this.
 const OUTAGE_MS: u64 = 10_000;
 
+/// The most that the steady clock makes up for one fall. A longer fall that reaches back to no leap is taken to undo no jumps, and adds nothing.
+const MOST_OWED_MS: u64 = 60_000;
+
 /// No deadline in the rules is longer, so no step need count for more.
 const LONGEST_STEP_MS: u64 = u32::MAX as u64;
 
@@ -92,7 +95,11 @@ impl SteadyClock {
 pub(crate) struct Unevenness {
     /// Whether the last step was forward, by more than [`OUTAGE_MS`].
     was_long: bool,
-    /// What the date has yet to make up of its short falls. The jumps that they took back were counted whole.
+    /// What was left uncounted of the latest such step, and has not been taken back.
+    leap_ms: u64,
+    /// The date that it reached. A fall to a later date takes back something else.
+    leapt_to_ms: u64,
+    /// What the date has yet to make up of its falls, since the jumps that they took back may have been counted.
     owed_ms: u64,
 }
 
@@ -101,19 +108,26 @@ impl Unevenness {
     pub fn step_ms(&mut self, parent_ms: u64, date_ms: u64) -> u64 {
         let distance_ms = date_ms.abs_diff(parent_ms);
         let is_long = date_ms > parent_ms && distance_ms > OUTAGE_MS && parent_ms > 0;
-        match std::mem::replace(&mut self.was_long, is_long) {
-            true if is_long => OUTAGE_MS,
-            _ if distance_ms > OUTAGE_MS => 0,
-            _ if date_ms < parent_ms => {
-                self.owed_ms = self.owed_ms.saturating_add(distance_ms);
-                0
+        let was_long = std::mem::replace(&mut self.was_long, is_long);
+        if date_ms < parent_ms {
+            let undoes_leap = distance_ms > OUTAGE_MS && date_ms < self.leapt_to_ms;
+            let uncounted_ms = if undoes_leap { self.leap_ms.min(distance_ms) } else { 0 };
+            self.leap_ms -= uncounted_ms;
+            let rest_ms = distance_ms - uncounted_ms;
+            if undoes_leap || rest_ms <= MOST_OWED_MS {
+                self.owed_ms = self.owed_ms.saturating_add(rest_ms.min(MOST_OWED_MS));
             }
-            _ => {
-                let repaid_ms = self.owed_ms.min(distance_ms);
-                self.owed_ms -= repaid_ms;
-                distance_ms - repaid_ms
-            }
+            return 0;
         }
+        let repaid_ms = self.owed_ms.min(distance_ms);
+        self.owed_ms -= repaid_ms;
+        let gained_ms = distance_ms - repaid_ms;
+        if distance_ms <= OUTAGE_MS {
+            return gained_ms;
+        }
+        let counted_ms = if was_long && is_long { gained_ms.min(OUTAGE_MS) } else { 0 };
+        (self.leap_ms, self.leapt_to_ms) = (gained_ms - counted_ms, date_ms);
+        counted_ms
     }
 }
 

@@ -1,6 +1,7 @@
 //! The steady clock and the booked date of format 3, and what format 2 does in their place.
 
 use proptest::prelude::*;
+use tallyport_known_issue::known_issue;
 use tallyport_protocol::{Change, Header, ShardId};
 
 use crate::{
@@ -37,6 +38,48 @@ fn no_swings_of_the_date_take_any_time_from_a_reservation() {
         world.play(&format!("rewind {swing_ms}")).play(IS_HELD).play("restart 0");
     }
     world.play("run 59999 0").play(IS_HELD).play("wait 1").play(IS_RELEASED).aftermath();
+}
+
+/// The date takes these steps, in seconds, three times over. The reservation then has just its whole minute left.
+fn assert_no_time_is_taken(before: &str, steps: &[i64]) {
+    let mut world = World::new();
+    world.play(before).play("block 0").play(RESERVE);
+    for step in steps.repeat(3) {
+        world.block_after(1_000 * step);
+        world.play("restart 0");
+    }
+    world.play("run 59999 0").play(IS_HELD).play("wait 1").play(IS_RELEASED).aftermath();
+}
+
+#[test]
+fn nor_do_jumps_that_are_taken_back_by_steps_of_other_sizes() {
+    for before in ["block 0", "wait 15000", "wait 3600000"] {
+        for steps in [&[7, 7, -14][..], &[7, 20, -27], &[20, 7, -27], &[7, 7, -14, 20, -20]] {
+            assert_no_time_is_taken(before, steps);
+        }
+    }
+    for steps in [&[-14, 7, 7][..], &[-3_600, 3_600]] {
+        assert_no_time_is_taken("run 3600000 0", steps);
+    }
+}
+
+#[test]
+#[known_issue(W200)]
+fn nor_do_short_jumps_that_add_up_to_the_rest_of_its_time() {
+    assert_no_time_is_taken("block 0", &[9, 9, 9, 9, 9, 9, 9, -63]);
+}
+
+#[test]
+fn a_fall_that_is_never_taken_back_lengthens_a_reservation_by_a_minute_at_most() {
+    for (outage_ms, fall_ms, lasts_ms) in
+        [(0, 60_000, 120_000), (0, 60_001, 60_000), (15_000, 1_800_000, 120_000)]
+    {
+        let mut world = World::new();
+        world.play(&format!("run 3600000 0 \n wait {outage_ms} \n block 0")).play(RESERVE);
+        world.play(&format!("rewind {fall_ms}")).play(IS_HELD);
+        world.play(&format!("run {} 0", lasts_ms - 1)).play(IS_HELD);
+        world.play("wait 1").play(IS_RELEASED).aftermath();
+    }
 }
 
 #[test]
