@@ -67,7 +67,19 @@ The open bugs are the [known issues](../../README.md#known-issues).
 | [L52. A copied webhook skipped a successor's first entries](l52-a-webhook-on-a-successor.md) | Fixed |
 | [L53: one lost segment kept every later open segment from being copied](l53-one-lost-segment-loses-the-last.md) | Fixed |
 | [L54. Two exports at once lost each other's files](l54-two-exports-at-once.md) | Fixed |
+| [L56. A rebuild took the longer of two chains in one term](l56-a-rebuild-takes-the-longer-chain.md) | Open only if no store has the rebuilt chain's segment in the place of the other chain's decisions, and the catalog's dates allow them |
+| [L57. A backup had a state, and lacked the history just before it](l57-history-before-a-snapshot.md) | Fixed |
 | [L58. A move could hand a wrong booked date on](l58-a-move-handed-on-a-wrong-date.md) | Fixed |
+| [L70. A wrong date swept away other replicas' markers](l70-a-date-swept-the-markers.md) | Fixed |
+| [L71. A successor network dropped a cooperative's debt and caps](l71-a-successor-drops-a-position.md) | Fixed |
+| [L72. A rebuild took an added shard back to its genesis](l72-a-rebuild-to-genesis.md) | Fixed |
+| [L73. A store's failed sync counted as done](l73-a-failed-sync-counts-as-done.md) | Fixed |
+| [L74. A backup stopped while it deleted old objects](l74-a-backup-stops-while-it-deletes.md) | Fixed |
+| [L75. A rebuild overlooked a commit in the copy of an open segment](l75-a-commit-in-an-open-segment.md) | Fixed |
+| [L76. An older segment that a shared store loses is gone](l76-a-shared-store-loses-a-segment.md) | A [limit](../../SECURITY.md#known-limits) |
+| [L78. After a move, a restarted gateway no longer defended what it had confirmed](l78-a-gateway-forgot-its-former-home.md) | Fixed |
+| [L79. An added shard was no witness against disks from before it](l79-an-added-shard-was-no-witness.md) | Fixed |
+| [L82. A folder that left a provider's gateway lacked its last header](l82-a-pools-folder-lacked-its-last-header.md) | Fixed, except when a folder leaves after a power cut and before its pool has started again |
 
 ## Wrong payments and answers
 
@@ -166,7 +178,7 @@ The open bugs are the [known issues](../../README.md#known-issues).
 | [W101. A payroll paid again under a single transfer's key](w101-a-payroll-under-a-used-key.md) | Fixed |
 | [W102: `archive rebuild` called a segment lost that the stores had](w102-rebuild-overlooks-a-copy.md) | Fixed |
 | [W103. What was seen under an overruled amendment passed for kept](w103-seen-under-an-overruled-amendment.md) | Fixed |
-| [W104. `lookup` denied a paid payroll whose key was old](w104-a-payrolls-forgotten-key.md) | Fixed by [payrolls on once-keys](../decisions/payrolls-on-once-keys.md) |
+| [W104. `lookup` denied a paid payroll whose key was old](w104-a-payrolls-forgotten-key.md) | Open in one case |
 | [W105: a short fall of the date took back a true leap](w105-a-fall-took-back-a-true-leap.md) | Fixed |
 | [W106: a long outage undoes a correction of the date](w106-an-outage-undoes-a-correction.md) | Fixed in format 3, by [the booked date](../decisions/the-booked-date.md) |
 | [W107, W108 and T51: a gateway took what was pruned for what never was](w107-answers-beside-a-prune.md) | Fixed |
@@ -199,6 +211,42 @@ The open bugs are the [known issues](../../README.md#known-issues).
 | [W137. A payroll paid again if its old key was given as its name](w137-a-payrolls-key-as-its-name.md) | Fixed |
 | [W138. A final figure changed when entries that were booked ahead were pruned](w138-pruned-entries-were-booked-ahead.md) | Fixed |
 | [W139. A payroll that an earlier release had paid before its date was paid again after a prune](w139-a-payroll-paid-early-and-pruned.md) | Fixed |
+| [W160. A correction paid a paid end-to-end id again, and called the new one paid](w160-a-correction-repeats-an-end-to-end-id.md) | Open in one case: a correction that release 0.3.0 began, and that is finished where the receipts are lost |
+| [W161. A payroll paid dollars, pounds or a deduction as wages in euros](w161-a-sheet-in-dollars-paid-euros.md) | Fixed |
+| [W162. A correction paid less than `--expect-unpaid`, and exited 0](w162-a-correction-pays-less-than-is-owed.md) | Fixed |
+| [W163. Two runs of one correction debited one payer twice](w163-two-runs-debit-one-payer-twice.md) | Fixed |
+| [W164. A payroll that waited through a resume exited 0 with 2,200 lines unpaid](w164-a-payroll-outlasts-a-resume.md) | Fixed |
+| [W165: an ISO 20022 payment that format 2 had made under a wrong date paid again](w165-a-wrong-date-hid-a-filed-payment.md) | Fixed |
+| [W166. A payroll that format 2 had paid under a wrong date was paid again](w166-an-old-payroll-under-a-wrong-date.md) | Fixed |
+| [W167. An emptied shard spoiled the closing files, and the advice paid a key twice](w167-an-emptied-shards-time.md) | Fixed |
+| [W168. The manual led to wrong payments](w168-the-guide-led-to-wrong-payments.md) | Fixed |
+| [W169: Python paid a key with quotes of its own under another key](w169-python-paid-a-quoted-key-under-another.md) | Fixed |
+| [W170. A reference in GBK was paid garbled](w170-a-reference-in-gbk.md) | Fixed |
+| [W171: a pacs.028 called a rejected payment settled](w171-a-status-request-called-a-rejected-payment-settled.md) | Fixed |
+| [W172. A new shard booked payments into days that were final](w172-a-new-shard-booked-into-closed-days.md) | Fixed in format 4 |
+| [W173. A late launch booked payments into past days, or before its opening](w173-a-late-launch-booked-into-past-days.md) | Fixed for networks that begin in format 4, as all new ones do |
+| [W174. One wrong clock booked a new shard years ahead, for good](w174-one-clock-booked-a-shard-far-ahead.md) | Fixed in format 4 |
+| [W175: `lookup` said that a paid key never applied](w175-a-paid-key-was-called-too-late.md) | Fixed |
+| [W176. An export of a moved cooperative had no accounts](w176-an-export-of-the-former-home.md) | Fixed |
+| [W177. `status` left an added shard out](w177-status-left-a-shard-out.md) | Fixed |
+| [W178. Replicas that could not vote were counted, and were ready](w178-counted-though-it-could-not-vote.md) | Fixed |
+| [W179. An audit missed a moving cooperative, and said that it had checked every account](w179-an-audit-in-a-handover.md) | Fixed |
+| [W180. Exit code 2 came for a paid key, and after an amendment had passed](w180-a-final-no-without-proof.md) | Fixed |
+| [W181. A cap declined for good a payment that fits](w181-a-cap-declined-a-line-that-fits.md) | Fixed in format 4 |
+| [W182: a 202 came for a payment that was never sent](w182-a-202-for-a-payment-that-was-never-sent.md) | Fixed |
+| [W183. A paid payroll called its lines `unsent`](w183-an-old-payroll-calls-paid-lines-unsent.md) | Fixed |
+| [W184. The console dropped an unsettled transfer without showing its outcome](w184-the-page-dropped-a-paid-transfer.md) | Fixed |
+| [W185. The console said that it did not answer, while it did](w185-equal-questions-queued.md) | Fixed |
+| [W186. The console called healthy shards stalled for some seconds](w186-healthy-shards-called-stalled.md) | Fixed |
+| [W187. The file of unpaid lines had the paid one of two equal lines](w187-the-unpaid-file-had-a-paid-line.md) | Fixed |
+| [W188. A successor paid again what format 2 had paid, after a switch under slow clocks](w188-a-successor-paid-again-after-a-slow-switch.md) | Fixed |
+| [W189: a pacs.028 calls a duplicate settled if it has the paid one's `TxId` and `UETR`](w189-a-question-trusts-a-reused-uetr.md) | Open |
+| [W190: `lookup` denies a paid key of the form `COOP.UUIDv7`](w190-a-key-that-looks-like-a-name.md) | Open |
+| [W200. Each jump of the date took up to 10 s from a reservation](w200-a-jump-took-time-from-a-reservation.md) | Fixed in format 4 for jumps of over 10 s |
+| [W201. The notice of a reservation that was still open could be pruned](w201-a-live-reservations-notice-was-pruned.md) | Fixed, where the prune's store has the payer's shard |
+| [W210. After a move and a prune, a paid transfer was in flight for ever](w210-in-flight-for-ever-after-a-move.md) | Fixed |
+| [W211. The positions of a pruned period were a 503 for ever](w211-pruned-positions-were-a-503.md) | Fixed |
+| [W212. A lookup of a pruned transfer was a 503 for ever](w212-a-pruned-id-was-a-503.md) | Fixed |
 
 ## Halts
 
@@ -292,6 +340,20 @@ The open bugs are the [known issues](../../README.md#known-issues).
 | [H93. A relay panicked when a payee had moved](h93-a-relay-panicked-after-a-move.md) | Fixed |
 | [H94. A search stops at a pruned stay](h94-a-search-stops-at-a-pruned-stay.md) | Fixed |
 | [H95. The cache's worker waited for itself](h95-the-caches-worker-waited-for-itself.md) | Fixed before any release had it |
+| [H110. One cooperative's rekey stopped its provider's others](h110-a-rekey-stopped-a-provider.md) | Fixed |
+| [H111. After a move, new requests needed the former shard](h111-new-requests-need-a-former-home.md) | Open for payrolls and ISO 20022, on a network that began in format 2 |
+| [H112. A payment of reserved money had no outcome for up to 30 days, and then paid](h112-reserved-money-had-no-outcome.md) | Fixed in format 4 |
+| [H113: a gateway whose disk hung stopped paying and reading](h113-a-hung-disk-froze-the-gateway.md) | Fixed |
+| [H114. A successor's new replica took ten times its steady memory](h114-a-successors-first-start.md) | Fixed |
+| [H115. A chain of exports broke at a move to a pruned shard](h115-a-chain-of-exports-broke-at-a-move.md) | Fixed |
+| [H116. A folder's old knowledge refused a block, a proposal or a new shard](h116-a-folders-old-knowledge.md) | Fixed |
+| [H117. A successor never answered a search for an inherited key](h117-a-search-for-an-inherited-key.md) | Fixed |
+| [H118: another cooperative's names made an event too large, and stopped a webhook](h118-an-event-was-over-its-size.md) | Fixed |
+| [H119. A new replica could not go back to release 0.2.0](h119-a-new-replica-could-not-go-back.md) | Fixed |
+| [H123. Moves in a row held transfers back until they lapsed](h123-moves-in-a-row-let-transfers-lapse.md) | Fixed in format 4 |
+| [H126. After one lost segment, no replica of its shard could be replaced](h126-a-lost-segment-ended-replacements.md) | Fixed |
+| [H129. A resume stranded a new cooperative for good](h129-a-resume-stranded-a-newcomer.md) | Fixed before any release had it |
+| [H130. After a late launch, a move to a shard with no payment stalled](h130-a-late-launch-stalled-a-move.md) | Fixed before any release had it |
 
 ## Security holes
 
@@ -317,6 +379,9 @@ The open bugs are the [known issues](../../README.md#known-issues).
 | [S19. A restored key signed a rival amendment](s19-restore-drops-signatures.md) | Fixed |
 | [S20: answers that a reader left unread filled a gateway's memory](s20-unread-answers-filled-a-gateway.md) | Fixed |
 | [S21. A rekey took up a leftover key](s21-a-leftover-next-key.md) | Fixed |
+| [S30. The command sealed names by an old manifest](s30-names-by-an-old-manifest.md) | Fixed |
+| [S31: a read token could make the paying gateway take gigabytes](s31-unread-feeds-took-gigabytes.md) | Fixed |
+| [S32. The steps for a stolen key left the stolen token](s32-a-stolen-token-outlived-the-rekey.md) | Fixed |
 
 ## Promises of time
 
@@ -384,6 +449,21 @@ The open bugs are the [known issues](../../README.md#known-issues).
 | [T65. Distant liars that hold out break the ten seconds after an outage](t65-liars-that-hold-out.md) | Open |
 | [T66. A move's try just after a slow recovery can break the 10 s](t66-a-try-just-after-a-recovery.md) | Open |
 | [T67: where decisions are slow, a window refuses load that its shard has room for](t67-a-window-is-slow-to-grow.md) | Open |
+| [T80: a returning replica filled its line with copies of the same blocks](t80-a-returning-replica-flooded-its-line.md) | Fixed |
+| [T81: a move's copy delays other cooperatives' transfers on a narrow line](t81-a-copy-crowds-a-narrow-line.md) | Open, and much smaller than it was |
+| [T82: a read of old entries jammed a gateway's line, and stopped its payments](t82-old-entries-jammed-a-gateways-line.md) | Fixed |
+| [T83: one burst jams a gateway's line for over a minute](t83-a-gateway-jams-its-own-line.md) | Open |
+| [T84: an empty replica never got a snapshot over a narrow line](t84-a-snapshot-never-came.md) | Fixed |
+| [T85: a refill of history got nothing over a shared line](t85-a-refill-got-nothing.md) | Open in part |
+| [T86: an audit gave up on a line of 20 Mbit/s](t86-an-audit-gave-up.md) | Fixed |
+| [T87: when every cooperative sends payrolls, some are aborted and not refused](t87-payday-aborted-what-it-should-refuse.md) | Open, and smaller |
+| [T88: a slow shard, or a stalled handover, got a healthy shard's own payments refused](t88-a-slow-shard-or-a-move-held-up-bystanders.md) | Fixed, with the limits below |
+| [T89: after a slow handover, transfers were aborted long before their 5 s](t89-young-transfers-were-withdrawn.md) | Fixed |
+| [T90: a file of 1,000 returns stopped a gateway's payments](t90-returns-jammed-a-gateways-line.md) | Fixed |
+| [T91. One cooperative's ISO 20022 messages stopped a provider's others](t91-xml-took-the-square-of-its-size.md) | Fixed |
+| [T92. A day's positions never came from a slow store](t92-positions-from-a-slow-store.md) | Fixed |
+| [T93. A dead shard kept unrelated reservations held](t93-put-off-notices-kept-money-held.md) | Fixed in format 4 |
+| [T94: a client refuses a transfer on narrow lines, with every quorum present](t94-a-refusal-on-narrow-lines.md) | Open, and not traced |
 
 ## Other bugs
 
@@ -417,3 +497,5 @@ The open bugs are the [known issues](../../README.md#known-issues).
 | [U24. Four wrong assumptions about what is around the programs](u24-wrong-assumptions-about-the-machine.md) | Fixed, but for the second worker of the store of open requests |
 | [U25. Unhelpful words in the console, the API and the packaged manual](u25-unhelpful-words.md) | Fixed |
 | [U26: after a restart on a slow disk, history stays above its limit for a while](u26-history-is-pruned-late-after-a-restart.md) | Open |
+| [U40. The manual said to add a line to a payroll that was paid as one transfer](u40-a-whole-payroll-cannot-grow.md) | Fixed |
+| [U41. Five small faults of the console's page](u41-small-faults-of-the-page.md) | Fixed |

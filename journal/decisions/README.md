@@ -70,6 +70,14 @@ A status is `In force`, `In force, but for` a link to what replaced a part, `Sup
 | [Copying a cooperative, and finding its history afterwards](moving-a-cooperative.md) | In use |
 | [Sealed names](sealed-names.md) | In use, between cooperatives that have opted in |
 
+## Format 4
+
+| Entry | Status |
+|---|---|
+| [Format 4 is a few rules in the same state machine, and one optional piece of state](format-4.md) | In force |
+| [A first payment bears a late launch out, and a new cooperative waits for a date that another shard has booked](where-a-booked-date-begins.md) | In force |
+| [A debit is declined if, and only if, it would not fit with every undecided transfer released](which-refusals-are-final.md) | In force |
+
 ## The ledger
 
 | Entry | Status |
@@ -152,6 +160,7 @@ A status is `In force`, `In force, but for` a link to what replaced a part, `Sup
 | [A version is installed first, and its format switched on later](switching-a-format-on.md) | In force |
 | [Readers never hurt payers](readers-never-hurt-payers.md) | In use since 894dbbab |
 | [A replica follows an account's links, and proves each entry alone](trails.md) | In use, in format 3 |
+| [A learner does without a segment only if five peers have given it up too](a-segment-that-is-gone.md) | In force |
 
 ## Connections
 
@@ -161,6 +170,7 @@ A status is `In force`, `In force, but for` a link to what replaced a part, `Sup
 | [Every decoding has a memory budget](a-room-for-every-decoding.md) | In force |
 | [The links keep their own record layer, since TLS costs more](tls-for-links.md) | In force |
 | [One resolver, on the system's C library](one-resolver.md) | In force |
+| [A question stays open while its answer is arriving](a-window-for-long-answers.md) | In use for blocks, snapshots, history and the client's long reads |
 
 ## Overload and floods
 
@@ -176,6 +186,7 @@ A status is `In force`, `In force, but for` a link to what replaced a part, `Sup
 | [A client keeps under a second of its shard's work in flight](bounding-the-debt.md) | In force |
 | [A stall of a gateway is no overload](what-counts-as-a-queue.md) | The line's rule is in force, and the new window is not |
 | [A window that needs evidence of a queue is better with room, and no better under overload](a-window-that-needs-evidence.md) | Lost, and removed by `1556fc98` |
+| [A request leaves home's window once others show that it waits for something else](each-wait-counts-where-it-is-caused.md) | In force |
 
 ## Gateways and clients
 
@@ -217,6 +228,8 @@ A status is `In force`, `In force, but for` a link to what replaced a part, `Sup
 | [Finding a payment](finding-a-payment.md) | In use |
 | [The clients of one process check each certificate once](shared-certificates.md) | In force since `a0ac7a369` |
 | [Between sites a gateway sends two frames for each block, and one of them leaves midway](a-frame-midway.md) | In force |
+| [Which dates format 2 has had](the-peaks-of-format-2.md) | In use |
+| [Why a forgotten key can pay again](why-keys-are-forgotten.md) | In force |
 
 ## Commands and operations
 
@@ -233,11 +246,15 @@ A status is `In force`, `In force, but for` a link to what replaced a part, `Sup
 | [A shard is spread over regions and sites first, and load comes second (H26, W37)](the-widest-spread.md) | In force |
 | [Restoring, retiming and choosing a store keep what a party has (L21, L22, H29)](what-a-party-keeps.md) | In force, but `restore` now [copies everything that it does not name](../bugs/l29-restore-drops-a-key.md), and root [becomes the folder's owner](../bugs/h41-root-locks-the-service-out.md) |
 | [One way to replace a file](one-way-to-replace-a-file.md) | In force |
-| [A folder follows amendments in one way](one-way-to-follow.md) | In force |
+| [A folder follows amendments in one way](one-way-to-follow.md) | In force, but [every command now asks first](following-before-acting.md) |
 | [Leads about the council](leads-about-the-council.md) | In force |
 | [Leads about operating, and their verdicts](leads-about-operating.md) | In force |
 | [Payrolls on once-keys](payrolls-on-once-keys.md) | In force |
 | [Who is busiest, and the moves that balance the load](planning-moves.md) | In use |
+| [Every command follows the network before it acts](following-before-acting.md) | In force |
+| [Every unread cell of a spreadsheet is judged by one rule](every-unread-cell.md) | In force |
+| [Equal lines of a payroll](equal-lines-of-a-payroll.md) | In force |
+| [What a payroll cannot know](what-a-payroll-cannot-know.md) | In force |
 
 ## Testing and measuring
 
@@ -262,6 +279,7 @@ A status is `In force`, `In force, but for` a link to what replaced a part, `Sup
 | [The drill's 20 and 70 violations fit a stall of ten seconds](pausing-the-drill.md) | Record |
 | [Two checks that misjudged](two-checks-that-misjudged.md) | In force |
 | [Five planted bugs that survived](five-planted-bugs-survived.md) | In force |
+| [A test may not fail by chance](tests-that-cannot-fail-by-chance.md) | In force |
 
 ## The code
 
@@ -275,8 +293,8 @@ A status is `In force`, `In force, but for` a link to what replaced a part, `Sup
 | [Code that only lets an old program run is deleted](no-code-for-old-programs.md) | In force |
 | [A plain build makes only the command, without debug information](a-first-build.md) | In force |
 | [The replica's folders import each other in one order](folders-in-layers.md) | In force |
-| [The users' manual is written for a bank's engineer](the-users-manual.md) | In force |
 | [The operators' manual, and the repository's layout](a-manual-for-outsiders.md) | In force |
+| [The users' manual is written for a bank's engineer](the-users-manual.md) | In force |
 
 ## Other systems
 

@@ -6,13 +6,15 @@
 
 | Entry | Status |
 |---|---|
-| [Release 0.3.0: installing it, and its size](installing-0.3.0.md) | Record |
-| [The last check of 0.3.0](the-last-check-of-0.3.0.md) | Record |
-| [Release 0.3.0 on one machine, in turn with 0.2.0](one-machine-for-0.3.0.md) | Record |
-| [Sweeps, planted bugs and changed tests of 0.3.0](sweeps-and-planted-bugs-of-0.3.0.md) | Record |
+| [A network of the last release upgraded under load, and switched to format 4 during a move](the-switch-to-format-4.md) | Record |
+| [A refused rebuild, traced](a-refused-rebuild.md) | Record |
 | [Uneven overload breaks the ten seconds in some runs](uneven-overload.md) | Record |
-| [A paused site, view by view](a-paused-site-view-by-view.md) | Record |
+| [The last check of 0.3.0](the-last-check-of-0.3.0.md) | Record |
+| [Sweeps, planted bugs and changed tests of 0.3.0](sweeps-and-planted-bugs-of-0.3.0.md) | Record |
+| [Release 0.3.0 on one machine, in turn with 0.2.0](one-machine-for-0.3.0.md) | Record |
 | [Release 0.3.0 on separate machines](many-machines-for-0.3.0.md) | Record |
+| [Release 0.3.0: installing it, and its size](installing-0.3.0.md) | Record |
+| [A paused site, view by view](a-paused-site-view-by-view.md) | Record |
 | [Replicas' CPU against 76339acc, in a plain build and in the package](half-the-cpu.md) | Record |
 | [Caps, names and searches, from outside](caps-names-and-searches-from-outside.md) | Record |
 | [Each change of the first redesign by itself, on separate machines](each-change-by-itself.md) | Record |
