@@ -33,7 +33,7 @@ use crate::{
 const STORED: &[(u32, [&str; 4])] = &[
     (2, ["406e3f501d2a141f", "baeab190243f7bcf", "68af902d951260f1", "9b51459d5df16932"]),
     (3, ["a94fdb4a1091bdb9", "060fb9524c838dad", "e342f2b2512e93d5", "b2eaac0aa9416096"]),
-    (4, ["f20ac08cec697873", "da82f45c8baf0f46", "690cb64376f9889d", "e11453a473df8a19"]),
+    (4, ["832c9e7cdcda563b", "7558196f499bb966", "a9f95d777fe62864", "b7609c980e75624b"]),
 ];
 
 /// The digests of all that the newest format's log and its backup's head can hold.

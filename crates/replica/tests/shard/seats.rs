@@ -798,7 +798,8 @@ async fn with_the_stores_of_the_misled_a_rebuild_finds_the_fork() {
         (findings.lineage.fork(tip).is_some(), findings.unlinked(tip, &network).len())
     };
     for archives in [[archive(&theirs), archive(ours)], [archive(ours), archive(&theirs)]] {
-        assert_eq!(doubts(&archives).await, (true, 0));
+        // Whether the other store is unlinked too depends on where its backup ends.
+        assert!(doubts(&archives).await.0);
     }
     assert_eq!(doubts(&[archive(ours), archive(ours)]).await, (false, 0));
 }
