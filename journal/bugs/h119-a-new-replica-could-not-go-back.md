@@ -13,3 +13,5 @@
 **Cost.** None.
 
 **Test.** `a_new_replica_has_only_the_settings_of_release_0_2_0` also catches the next new setting.
+
+**What the first fix broke.** It never wrote `bench_ms`, whatever its value. The lab's attacks set it to 0 through that file, so their liars were benched, and `attack_18_block_time_stays_near_the_clock_and_never_goes_back` waited in vain for a lie in most runs. We first suspected the new catching up, but the liars were level and voting. Only the default is now left out.

@@ -132,9 +132,13 @@ pub struct Limits {
     pub queue_weight: u32,
     /// The weight of deliveries and requests that this replica puts in a block.
     pub proposal_weight: u32,
-    /// For how long it skips a leader that has wasted its turns. A new `replica.toml` leaves it out, since release 0.2.0 refuses it.
-    #[serde(skip_serializing)]
+    /// For how long it skips a leader that has wasted its turns. A new `replica.toml` leaves the default out, since release 0.2.0 refuses it.
+    #[serde(skip_serializing_if = "is_default_bench")]
     pub bench_ms: u32,
+}
+
+fn is_default_bench(bench_ms: &u32) -> bool {
+    *bench_ms == Limits::default().bench_ms
 }
 
 impl Default for Limits {
