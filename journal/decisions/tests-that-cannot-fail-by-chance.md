@@ -14,4 +14,6 @@
 | The Java client's test downloaded Maven's plugins | Whenever the registry failed | `clients/generated/install` builds an empty client first, and the test runs offline. |
 | Property tests drew a new seed at each run | Not seen | `.cargo/config.toml` fixes the seed, and `./test.sh --long` prints and uses a fresh one. |
 
+We then added a sixth ourselves. The recorded network of format 3 has an added shard whose folders were made as for a deployment, so their markers last a week. Its test passed once on each machine, and always in a `/dev/shm` of its own. Only a second `./test.sh` showed that. The test now makes them folders of `dev`.
+
 Retrying a failed test was never an option. The first cause was a loss of data, and only the failure showed it.

@@ -58,6 +58,8 @@ fn assert_whole(scratch: &Scratch, expected: &Value, clock: &str) {
 fn a_network_of_format_3_opens_whole_and_finishes_its_move_after_the_switch() {
     let scratch = Scratch::new();
     let expected = unpack_format(&scratch, 3);
+    // With these, the machine would remember the added shard's votes in an earlier run, and find its disks old.
+    scratch.shell("rm tallyport-dev/replicas/2-*/lineage").exits(0);
     let clock = clock_after_the_kill(&expected);
     let run = |arguments: &str| Ran::of(scratch.command_with_clock(arguments, &clock));
     // The repeats replace these.
