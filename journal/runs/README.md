@@ -6,8 +6,8 @@
 
 | Entry | Status |
 |---|---|
-| [Three studies of where 0.3.0 is slow](three-studies-of-0.3.0.md) | Record |
 | [What the fixes since 0.3.0 cost the main job](what-the-fixes-since-0.3.0-cost.md) | Record |
+| [Three studies of where 0.3.0 is slow](three-studies-of-0.3.0.md) | Record |
 | [A network of the last release upgraded under load, and switched to format 4 during a move](the-switch-to-format-4.md) | Record |
 | [A refused rebuild, traced](a-refused-rebuild.md) | Record |
 | [Uneven overload breaks the ten seconds in some runs](uneven-overload.md) | Record |

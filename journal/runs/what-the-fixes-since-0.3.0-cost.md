@@ -1,7 +1,7 @@
 # What the fixes since 0.3.0 cost the main job
 
 **Finding.** At 40 shards and 50,000 transfers a second, every answer was right, and the new build failed no transfer. The replicas' CPU and p99 under `liars` are unchanged.
-**Whether the healthy p99 has risen is not settled.** It was 325 to 593 ms against 149 to 1,575, and on both builds it follows the CPU that the host stole.
+A first benchmark left the healthy p99 in doubt, at 325 to 593 ms against 149 to 1,575. A second showed no change, at 154 to 214 against 157 to 284. The host stole up to 2.4 cores, so a change of a few percent would not show.
 
 **Status.** A record. *Old* is `61b9ab97`. *New* is `61312da8`, which has format 4, the window for long answers and the client's new window.
 
@@ -16,5 +16,21 @@ The builds ran in turn on one machine of 32 cores, from pooled clients without g
 | | 68101 | 106/746 | 388 | 0.7 | 99/711 | 416 | 0.3 |
 | | 68102 | 123/697 | 368 | 1.7 | 144/705 | 360 | 1.9 |
 
+In the second benchmark *new* is `383f58e6`, and neither build failed a transfer or had a violation. Its other case is 10 shards at 12,500 a second, through 100 gateways, while leaders are paused and killed.
+
+| Case | Seed | Old: p50/p99 in ms | Replicas' µs | Cores stolen | New: p50/p99 in ms | Replicas' µs | Cores stolen |
+|---|---|---|--:|--:|---|--:|--:|
+| No faults | 68200 | 103/284 | 344 | 2.4 | 65/163 | 352 | 0.5 |
+| | 68201 | 73/201 | 347 | 1.3 | 67/179 | 351 | 0.5 |
+| | 68202 | 63/157 | 352 | 0.5 | 62/154 | 344 | 0.4 |
+| | 68203 | 63/158 | 343 | 0.4 | 74/214 | 349 | 1.1 |
+| Gateways and faults | 68200 | 46/249 | 878 | 0.9 | 49/204 | 839 | 1.5 |
+| | 68201 | 39/165 | 882 | 0.4 | 38/260 | 912 | 0.3 |
+| | 68202 | 54/264 | 809 | 2.0 | 49/243 | 839 | 1.6 |
+| | 68203 | 39/185 | 877 | 0.5 | 44/203 | 881 | 1.0 |
+
+Gateways took 745 to 771 µs a transfer before, and 754 to 792 now.
+
     cargo build --release --workspace --locked
     scripts/measure NAME --seed SEED --seconds 15 [--faults liars]
+    scripts/measure NAME --seed SEED --seconds 16 --shards 10 --gateways --rate 12500 --faults leader-churn
