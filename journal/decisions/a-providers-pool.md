@@ -54,7 +54,7 @@ Five threads for each cooperative are left, all of its two stores.
 | One moves to another shard | The client then has two homes, and the floor is written once for each |
 
 Ten syncs for a block would have kept much of the old cost. One file for the pool would be lost with the folder that held it. So each write goes to the next cooperative's file, and a start reads them all.
-A folder that is started without its neighbours may lack the last 15 headers. Its reads are still fresh, by the shard's pulse. That was [L82](../bugs/l82-a-pools-folder-lacked-its-last-header.md), and every file is now written.
+A folder that is started without its neighbours may lack the last 15 headers. Its reads are still fresh, by the shard's pulse. That was [L82](../bugs/l82-a-pools-folder-lacked-its-last-header.md), and every file is now written and synced.
 
 ## What is left
 

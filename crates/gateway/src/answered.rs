@@ -48,7 +48,7 @@ impl Answered {
         options.read(true).write(true).create(true).truncate(false);
         options.custom_flags(OFlags::DSYNC.bits().cast_signed());
         let file = options.open(store.join("answered"))?;
-        _ = File::open(store)?.sync_all();
+        File::open(store)?.sync_all()?;
         let counts = OFFSETS.map(|offset| {
             let mut words = [[0; 8]; 2];
             _ = file.read_exact_at(words.as_flattened_mut(), offset);

@@ -7,13 +7,13 @@
 //!
 //! `height` has two sectors, which are written in turn, so a power cut garbles only the one that nobody
 //! was answered for. They are written in place, which takes one sync and no room on the disk.
-//! The cooperatives of a [pool](crate::pool) share each sync, which their files take in turn. Every file is written, so any
-//! folder can leave the pool. A start reads them all, and gives each what a power cut may have taken from it.
+//! Every folder of a [pool](crate::pool) is synced, so any can leave it at any time. Each has a thread for that, so the syncs overlap.
+//! A start reads them all, and gives each the highest header.
 //! `amendments` is replaced first, whenever the network has changed. `network.toml` may be read-only.
 //! `former-homes` has a header of each shard that the cooperative has left. It is replaced until those are from after the move.
 
 use std::{
-    collections::{BTreeMap, BTreeSet},
+    collections::BTreeMap,
     fs::{self, File},
     io::{self, ErrorKind},
     os::unix::fs::FileExt,
@@ -21,7 +21,10 @@ use std::{
     sync::Arc,
 };
 
-use futures::{FutureExt, future::BoxFuture};
+use futures::{
+    FutureExt,
+    future::{BoxFuture, join_all},
+};
 use parking_lot::Mutex;
 use tallyport_client::{Heights, Keeper, Seen, format_mark};
 use tallyport_durable as durable;
@@ -31,7 +34,7 @@ use tallyport_protocol::{
 };
 use tokio::task::spawn_blocking;
 
-use crate::Error;
+use crate::{Error, data_folder};
 
 const HEIGHT: &str = "height";
 const AMENDMENTS: &str = "amendments";
@@ -43,8 +46,7 @@ const SECTOR_BYTES: usize = 4096;
 #[derive(Debug)]
 pub struct Floor {
     network: LiveNetwork,
-    /// The one that was synced longest ago is first.
-    disks: Mutex<Vec<Disk>>,
+    disks: Vec<Mutex<Disk>>,
 }
 
 /// One cooperative's files.
@@ -83,33 +85,10 @@ impl Floor {
             seen.merge(&its);
         }
         if disks.len() > 1 {
-            // A disk that fails shows at its next turn.
-            disks.iter_mut().for_each(|it| _ = it.write_height(&network, &seen));
+            // A disk that fails shows at the next write.
+            disks.iter_mut().for_each(|it| _ = it.write(&network, &seen));
         }
-        Ok((Self { network, disks: disks.into() }, seen))
-    }
-
-    /// The heights need no room, so they are written even if the other files find none.
-    fn write(&self, seen: &Seen) -> Result<(), Error> {
-        let (disks, network) = (&mut *self.disks.lock(), &self.network);
-        let mut results = Vec::from_iter(disks.iter_mut().map(|it| {
-            it.write_amendments(network)
-                .map_err(|cause| Error::file(it.data.join(AMENDMENTS), cause))
-        }));
-        results.extend(disks.iter_mut().map(|it| {
-            it.write_former(network, seen)
-                .map_err(|cause| Error::file(it.data.join(FORMER_HOMES), cause))
-        }));
-        // They are on several shards only once one has moved.
-        let mut shards = BTreeSet::new();
-        let due = Vec::from_iter(disks.extract_if(.., |it| shards.insert(it.shard(network))));
-        disks.iter().for_each(|it| _ = it.write_older_sector(network, seen));
-        for mut disk in due {
-            let written = disk.write_height(network, seen);
-            results.push(written.map_err(|cause| Error::file(disk.data.join(HEIGHT), cause)));
-            disks.push(disk);
-        }
-        results.into_iter().rev().collect()
+        Ok((Self { network, disks: disks.into_iter().map(Mutex::new).collect() }, seen))
     }
 }
 
@@ -150,7 +129,7 @@ impl Disk {
 
     /// Opens the file, with the room for both sectors taken.
     fn make_file(&self, network: &Network) -> io::Result<File> {
-        durable::create_folder(&self.data)?;
+        data_folder::make(&self.data)?;
         format_mark::put(&self.data, network.format());
         let path = self.data.join(HEIGHT);
         let file = File::options().write(true).create(true).truncate(false).open(&path)?;
@@ -158,6 +137,18 @@ impl Disk {
         file.write_all_at(&vec![0; (2 * SECTOR_BYTES).saturating_sub(length as usize)], length)?;
         file.sync_all()?;
         durable::sync_folder_of(&path).map(|()| file)
+    }
+
+    /// The height needs no room, so it is written even if the other files find none.
+    fn write(&mut self, network: &LiveNetwork, seen: &Seen) -> Result<(), Error> {
+        let results = [
+            (AMENDMENTS, self.write_amendments(network)),
+            (FORMER_HOMES, self.write_former(network, seen)),
+            (HEIGHT, self.write_height(network, seen)),
+        ];
+        results.into_iter().rev().try_for_each(|(name, written)| {
+            written.map_err(|cause| Error::file(self.data.join(name), cause))
+        })
     }
 
     fn write_amendments(&mut self, network: &LiveNetwork) -> io::Result<()> {
@@ -199,20 +190,16 @@ impl Disk {
         if self.file.is_none() {
             self.file = Some(self.make_file(network)?);
         }
-        self.write_older_sector(network, seen)?.sync_data()?;
-        self.older = 1 - self.older;
-        Ok(())
-    }
-
-    /// Syncs nothing, and leaves the sector that was synced last alone. Returns the file.
-    fn write_older_sector(&self, network: &Network, seen: &Seen) -> io::Result<&File> {
         let shard = self.shard(network);
         let height = seen.heights.get(shard);
         let mut sector = encode(&(height, !height));
         sector.extend(seen.headers.get(&shard).map(encode).unwrap_or_default());
         sector.resize(SECTOR_BYTES, 0);
-        let file = self.file.as_ref().ok_or(ErrorKind::NotFound)?;
-        file.write_all_at(&sector, (self.older * SECTOR_BYTES) as u64).map(|()| file)
+        let file = self.file.as_ref().expect("it has just been made");
+        file.write_all_at(&sector, (self.older * SECTOR_BYTES) as u64)?;
+        file.sync_data()?;
+        self.older = 1 - self.older;
+        Ok(())
     }
 }
 
@@ -226,8 +213,13 @@ fn read(path: &Path) -> Result<Vec<u8>, Error> {
 
 impl Keeper for Floor {
     fn keep(self: Arc<Self>, seen: Seen) -> BoxFuture<'static, Result<(), String>> {
-        let writing = spawn_blocking(move || self.write(&seen));
-        writing.map(|it| it.unwrap_or(Err(Error::Stopped)).map_err(|it| it.to_string())).boxed()
+        let seen = Arc::new(seen);
+        let writes = (0..self.disks.len()).map(|index| {
+            let (floor, seen) = (self.clone(), seen.clone());
+            spawn_blocking(move || floor.disks[index].lock().write(&floor.network, &seen))
+                .map(|it| it.unwrap_or(Err(Error::Stopped)).map_err(|it| it.to_string()))
+        });
+        join_all(writes).map(Result::from_iter).boxed()
     }
 
     /// A gateway neither reads another shard nor stands witness for one that was never its home.
@@ -242,8 +234,8 @@ mod tests {
 
     use super::*;
 
-    #[test]
-    fn each_folder_of_a_pool_has_its_last_write() {
+    #[tokio::test]
+    async fn each_folder_of_a_pool_has_its_last_write() {
         let opening = Opening::Generated { accounts_per_cooperative: 1, balance: Amount(1) };
         let (manifest, _) =
             Manifest::generate(1, 3, opening, Rules::new(1, 3), 20_000, &mut rand::rng());
@@ -254,19 +246,20 @@ mod tests {
                 ids.iter().map(|&id| (CooperativeId(id), root.path().join(id.to_string())));
             Floor::open(folders, network.clone()).unwrap()
         };
-        let (floor, _) = open(&[0, 1, 2]);
+        let floor = Arc::new(open(&[0, 1, 2]).0);
         for height in 1..=8 {
             let heights = [(ShardId(0), height)].into_iter().collect();
-            floor.write(&Seen { heights, ..Seen::default() }).unwrap();
+            floor.clone().keep(Seen { heights, ..Seen::default() }).await.unwrap();
             assert_eq!([0, 1, 2].map(|id| open(&[id]).1.heights.get(ShardId(0))), [height; 3]);
         }
 
-        // A power cut garbles what was not synced. The next start gives each folder the pool's height.
-        for disk in &floor.disks.lock()[..2] {
+        // A power cut garbles the write that was under way. A start gives a newcomer the pool's height.
+        for disk in floor.disks.iter().map(Mutex::lock) {
             let at = (disk.older * SECTOR_BYTES) as u64;
             disk.file.as_ref().unwrap().write_all_at(&[1; 16], at).unwrap();
         }
-        assert_eq!([0, 1, 2].map(|id| open(&[id]).1.heights.get(ShardId(0))), [7, 8, 6]);
+        assert_eq!([0, 1, 2].map(|id| open(&[id]).1.heights.get(ShardId(0))), [8; 3]);
+        fs::remove_dir_all(root.path().join("0")).unwrap();
         assert_eq!(open(&[0, 1, 2]).1.heights.get(ShardId(0)), 8);
         assert_eq!([0, 1, 2].map(|id| open(&[id]).1.heights.get(ShardId(0))), [8; 3]);
     }

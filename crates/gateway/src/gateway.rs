@@ -106,8 +106,6 @@ impl Stores {
         let Settings { folder, cooperative, .. } = settings;
         let created = DirBuilder::new().recursive(true).mode(0o700).create(folder);
         created.map_err(|cause| Error::file(folder, cause))?;
-        // All that is synced below rests on the names of these two, which the first start makes.
-        folder.ancestors().take(2).for_each(|it| _ = tallyport_durable::sync_folder_of(it));
         let data = settings.data();
         format_mark::check(&data).map_err(|cause| Error::file(&data, cause))?;
 

@@ -20,6 +20,7 @@
 
 mod answered;
 mod api;
+mod data_folder;
 pub mod dispatcher;
 mod error;
 mod floor;

@@ -1,6 +1,6 @@
 //! Some cooperatives of one shard, which share a thread, a client and its links, and a [floor](crate::floor).
 //!
-//! A block then costs them one wake-up, one check of each certificate and one sync. A lone cooperative is a pool of one.
+//! A block then costs them one wake-up and one check of each certificate. A lone cooperative is a pool of one.
 //!
 //! | One cannot | Because |
 //! |---|---|

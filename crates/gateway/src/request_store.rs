@@ -23,6 +23,7 @@ use tallyport_protocol::{Digest, Network, Request, RequestId, encode};
 use crate::{
     Error,
     answered::Answered,
+    data_folder,
     dispatcher::{Consents, Record, RequestStore},
     journal,
     store::{Keeping, Slot, Store, Table, Transaction},
@@ -193,8 +194,7 @@ impl Disk {
 /// Makes the folder that a store is in, and keeps other gateways from opening a store there meanwhile.
 fn lock_folder_of(store: &Path) -> io::Result<File> {
     let path = store.parent().expect("a store is in a gateway's folder");
-    fs::create_dir_all(path)?;
-    File::open(path.join(".."))?.sync_all()?;
+    data_folder::make(path)?;
     let folder = File::open(path)?;
     folder.lock()?;
     Ok(folder)

@@ -16,7 +16,10 @@ use tallyport::ports::Ports;
 
 use crate::{
     archive::past::{Past, days_ago},
-    gateway::caller::{Caller, leg},
+    gateway::{
+        caller::{Caller, leg},
+        keeping::kept_by_gateway,
+    },
     harness::{BINARY, ONE_SHARD, PATIENCE, Scratch, eventually, replica},
 };
 
@@ -322,6 +325,35 @@ fn a_gateway_whose_sync_once_failed_keeps_its_later_202s_through_a_power_cut() {
     for accepted in [first].iter().chain(&later) {
         caller.get(&format!("/v1/transfers/{}", accepted["id"].as_str().unwrap())).is(200);
     }
+}
+
+/// A copy of the disk's image has what a power cut would leave.
+#[test]
+fn each_folder_of_a_provider_has_the_last_payments_header_after_a_power_cut() {
+    const MOUNT: &str = "truncate -s 512m image && mkfs.ext4 -q -F -E lazy_itable_init=0 image \
+        && mount -o loop,commit=600 image tallyport-dev/gateways";
+    let scratch = Scratch::new();
+    let folder = scratch.create().path().join("gateways");
+    [&folder, &scratch.path("left")].into_iter().for_each(|it| fs::create_dir_all(it).unwrap());
+    if !can_mount(&mut apart(&scratch, &format!("{MOUNT} && rm image")), "a provider's power cut") {
+        return;
+    }
+    let _dev = scratch.dev("--no-gateways");
+    let line = format!("{MOUNT} && exec {MORTAL} gateway --as 0,1,2,3 --listen 127.0.0.1:0");
+    let child = apart(&scratch, &line).stdout(Stdio::piped()).spawn().unwrap();
+    let mut gateway = Running { child, fuse: None };
+    gateway.starts()();
+    let inside = format!("/proc/{}/root{}/..", gateway.child.id(), folder.display());
+    let caller = Caller::with(&scratch, &inside, 1, "spend.token");
+    caller.pay("rent", "1:1", "2:1", 100).is(200);
+    let paid = caller.get("/v1/statement").is(200)["data"][0]["height"].as_u64().unwrap();
+
+    let cut = "cp image cut && mount -o loop cut left && cp -r --parents left/*/data/height tallyport-dev";
+    let ran = apart(&scratch, cut).output().unwrap();
+    assert!(ran.status.success(), "{ran:?}");
+    let kept =
+        [0, 1, 2, 3].map(|id| kept_by_gateway(&scratch, &format!("tallyport-dev/left/{id}")));
+    assert!(kept.iter().all(|&it| it >= Some(paid)), "block {paid} paid, and they have {kept:?}");
 }
 
 #[test]

@@ -68,7 +68,7 @@ pub async fn get_health() -> &'static str {
 #[utoipa::path(
     get, path = "/readyz", tag = "operations",
     responses(
-        (status = 200, body = String, description = "Its shard decides, and its disk and clock are well."),
+        (status = 200, body = String, description = "Its shard decides, and its key, disk and clock are well."),
         (status = 503, body = Document, content_type = MEDIA_TYPE, description = "Why not."),
     ),
 )]
@@ -79,6 +79,7 @@ pub async fn get_readiness(gateway: Shared) -> Answer<&'static str> {
     if gateway.dispatcher.is_full.load(Relaxed) {
         return Err(Refusal::Full.into());
     }
+    check_key(&gateway)?;
     gateway.dispatcher.check_welcome()?;
     if !shard_decides(&gateway).await {
         return Err(Kind::Unavailable.because(format!("shard {} decides nothing", gateway.shard())));
@@ -105,6 +106,18 @@ pub async fn get_metrics(gateway: Shared) -> impl IntoResponse {
         [(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)],
         gateway.metrics.to_text(&gateway.dispatcher.client),
     )
+}
+
+/// The shard's pulse does not show this, since it comes over links that a neighbour's key may have opened.
+fn check_key(gateway: &Gateway) -> Answer<()> {
+    let (client, id) = (gateway.client(), gateway.cooperative());
+    let mut own = client.credentials();
+    own.cooperatives.retain(|&it, _| it == id);
+    own.check(client.network()).map_err(|_| {
+        Kind::Unavailable.because(format!(
+            "the key of cooperative {id} has been replaced, and the gateway needs the new cooperatives/{id}.key"
+        ))
+    })
 }
 
 async fn shard_decides(gateway: &Gateway) -> bool {

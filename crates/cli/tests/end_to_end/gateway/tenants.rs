@@ -226,3 +226,26 @@ fn a_cooperative_that_started_with_a_replaced_key_is_served_once_the_new_one_is_
     scratch.shell("cp tallyport-dev/cooperatives/3.key provider/cooperatives").exits(0);
     Caller::with(&scratch, "provider", 3, "spend.token").pay("rent", "3:1", "2:1", 1).is(200);
 }
+
+#[test]
+fn only_the_cooperative_whose_key_is_replaced_is_not_ready_and_only_until_the_new_one_is_there() {
+    let scratch = Scratch::new();
+    let _dev = scratch.dev(&format!("{ONE_SHARD} --no-gateways"));
+    [1, 3].into_iter().for_each(|it| party(&scratch, "provider", it));
+    let mut gateway = Process::start(&scratch, "--dir provider --as 1,3");
+    let [sound, stale] = [1, 3].map(|it| Caller::with(&scratch, "provider", it, "spend.token"));
+    let is_ready = |caller: &Caller| caller.get("/readyz").status == 200;
+    eventually("both are ready", || is_ready(&sound) && is_ready(&stale));
+
+    scratch.json("amend rekey 3", 0);
+    eventually("it names the key", || stale.get("/readyz").text().contains("cooperatives/3.key"));
+    eventually("its neighbour is ready", || is_ready(&sound));
+    stale.get("/readyz").is_problem(503, "unavailable");
+    gateway.restart();
+    eventually("its neighbour is ready after a start", || is_ready(&sound));
+    stale.get("/readyz").is_problem(503, "unavailable");
+
+    scratch.shell("cp tallyport-dev/cooperatives/3.key provider/cooperatives").exits(0);
+    eventually("it is ready again", || is_ready(&stale));
+    stale.pay("rent", "3:1", "2:1", 1).is(200);
+}
