@@ -17,4 +17,4 @@ So it was also told a plain rejection where a resend is told that its `UETR` has
 
 **Test.** `clients/python/tests/test_iso20022_questions.py`, in both formats. All eight cases failed before the fix.
 
-**What is left** is [W189](w189-a-question-trusts-a-reused-uetr.md): a second payment that has the paid one's `UETR` too.
+**What was left** is [W189](w189-a-question-trusts-a-reused-uetr.md): a second payment that has the paid one's `UETR` too.

@@ -17,4 +17,4 @@ Narrowing the spellings of an id would have been simpler. But ISO 20022's `AcctS
 
 **Tests.** `gateway::sought::an_undated_key_is_never_called_too_late_as_an_id`, and the console's `test_a_transfer_is_followed_by_its_key`.
 
-**What the fix broke.** An independent test, by a language model, found that an id without hyphens, or an alias, now needed a shard that makes blocks, since the key's holder was sought first. A timeout there was also reported as `not_found`. The command now seeks the id first, and `an_id_that_could_be_a_key_is_found_while_its_shard_makes_no_blocks` shows that. The console still seeks the holder first.
+**What the fix broke.** An independent test, by a language model, found that an id without hyphens, or an alias, now needed a shard that makes blocks, since the key's holder was sought first. A timeout there was also reported as `not_found`. The command now seeks the id first, and `an_id_that_could_be_a_key_is_found_while_its_shard_makes_no_blocks` shows that. The console has done so since [W190](w190-a-key-that-looks-like-a-name.md).

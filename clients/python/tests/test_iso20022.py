@@ -167,12 +167,14 @@ def test_a_copy_of_what_has_paid_gets_its_status_or_is_named_a_duplicate(
         (pacs008(first | {"IntrBkSttlmAmt": euros("0.30")}), ["RJCT AM05"]),
         (pacs008(restamped(first) | {"IntrBkSttlmAmt": euros("0.001")}), ["RJCT AM05"]),
         (pacs028(first), ["ACSC"]),
-        (pacs028(restamped(first), OrgnlUETR=first["PmtId"]["UETR"]), ["ACSC"]),
+        (pacs028(first, OrgnlUETR=first["PmtId"]["UETR"]), ["ACSC"]),
         (pacs028(renamed), ["RJCT AM05"]),
         (pacs028(first, OrgnlEndToEndId="E-2"), ["PDNG FF08"]),
         (pacs028(first, AccptncDtTm=None), ["PDNG CH21"]),
     ]:
         assert statuses(client, message) == expected
+    unproved = pacs028(restamped(first), OrgnlUETR=first["PmtId"]["UETR"])
+    assert first_status(client, unproved) == "PDNG"
     assert client.account(payer).balance == OPENING - 29
 
 

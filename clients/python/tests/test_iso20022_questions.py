@@ -67,7 +67,6 @@ def test_a_rejected_id_with_a_paid_uetr_is_a_duplicate(client: Client, in_format
         assert statuses(client, pacs028(both)) == ["RJCT AM05"]
 
 
-@pytest.mark.xfail(reason="known issue W189")
 def test_a_second_payment_with_a_paid_id_and_uetr(client: Client, in_format: int) -> None:
     first = payment(fresh(1), "0:9", "1")
     assert statuses(client, pacs008(first)) == ["ACSC"]
@@ -76,4 +75,11 @@ def test_a_second_payment_with_a_paid_id_and_uetr(client: Client, in_format: int
         # Without a fault the ledger would have its request, and so its amount.
         second |= {"XchgRate": "1"}
     assert statuses(client, pacs008(second)) == ["RJCT AM05"]
-    assert first_status(client, pacs028(second, OrgnlUETR=first["PmtId"]["UETR"])) != "ACSC"
+    uetr = first["PmtId"]["UETR"]
+    assert first_status(client, pacs028(second, OrgnlUETR=uetr)) == "PDNG"
+    assert statuses(client, pacs028(first, OrgnlUETR=uetr)) == ["ACSC"]
+    copy = restamped(first)
+    assert statuses(client, pacs008(copy)) == ["ACSC"]
+    # Only format 3 keeps a copy's request, which shows that it is one.
+    told = first_status(client, pacs028(copy, OrgnlUETR=uetr))
+    assert told == {2: "PDNG", 3: "ACSC"}[in_format]

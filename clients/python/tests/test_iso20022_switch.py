@@ -60,7 +60,7 @@ def test_what_was_decided_before_the_switch_keeps_its_outcome(
         for message, expected in [
             (pacs008(paid), "ACSC"),
             (pacs008(restamped(paid)), "ACSC"),
-            (pacs028(restamped(paid), OrgnlUETR=paid["PmtId"]["UETR"]), "ACSC"),
+            (pacs028(paid, OrgnlUETR=paid["PmtId"]["UETR"]), "ACSC"),
             (pacs008(renamed), "RJCT AM05"),
             (pacs008(restamped(renamed, UETR=None)), "RJCT AM05"),
             (pacs028(renamed), "RJCT AM05"),
@@ -69,11 +69,12 @@ def test_what_was_decided_before_the_switch_keeps_its_outcome(
             (pacs008(restamped(sound)), "RJCT NARR"),
             (pacs008(restamped(sound, TxId=uuid4().hex)), "RJCT NARR"),
             (pacs008(restamped(unfiled)), "ACSC"),
-            (pacs028(restamped(unfiled), OrgnlUETR=unfiled["PmtId"]["UETR"]), "ACSC"),
+            (pacs028(unfiled, OrgnlUETR=unfiled["PmtId"]["UETR"]), "ACSC"),
             (pacs008(restamped(unfiled, TxId=uuid4().hex)), "RJCT AM05"),
         ]:
             assert statuses(client, message) == [expected], message
-        assert first_status(client, pacs028(restamped(paid))) == "PDNG"
+        for more in {}, {"OrgnlUETR": paid["PmtId"]["UETR"]}:
+            assert first_status(client, pacs028(restamped(paid), **more)) == "PDNG"
         gateway.wipe()
         gateway.start()
     assert statuses(client, pacs008(payment("1:7", "0:9", "1"))) == ["ACSC"]

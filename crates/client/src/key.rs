@@ -18,7 +18,7 @@
 use std::{fmt, str::FromStr};
 
 use jiff::Timestamp;
-use tallyport_protocol::{Action, CooperativeId, Digest, Domain, Request, RequestId, RequestName};
+use tallyport_protocol::{Action, CooperativeId, Digest, Domain, Request, RequestId};
 use uuid::{Builder, Uuid, Variant, fmt::Hyphenated};
 
 use crate::UndatedKey;
@@ -37,42 +37,6 @@ pub enum Key {
     Dated(IdempotencyKey),
     /// It names a transfer, of which there may be several attempts.
     Undated(UndatedKey),
-}
-
-/// What a text can mean, by which somebody asks after a request. Every lookup parses its text as this.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Sought {
-    /// `COOP.ID`, or a dated key. Only such a text is ever told that its request never applies.
-    Name(RequestName),
-    /// An undated key that is no UUID.
-    Key(UndatedKey),
-    /// A UUID that is no dated key. It means the request of that id or alias if there is one, and otherwise the key.
-    Either(RequestName, UndatedKey),
-}
-
-impl Sought {
-    /// The request that it may name.
-    pub fn name(&self) -> Option<RequestName> {
-        if let Self::Name(name) | Self::Either(name, _) = self { Some(*name) } else { None }
-    }
-
-    /// The undated key that it may be.
-    pub fn key(&self) -> Option<&UndatedKey> {
-        if let Self::Key(key) | Self::Either(_, key) = self { Some(key) } else { None }
-    }
-}
-
-impl FromStr for Sought {
-    type Err = KeyError;
-
-    fn from_str(text: &str) -> Result<Self, KeyError> {
-        Ok(match (text.parse::<RequestName>(), text.parse()?) {
-            (Ok(name), _) if name.submitter.is_some() => Self::Name(name),
-            (_, Key::Dated(key)) => Self::Name(RequestName { submitter: None, id: key.id }),
-            (Ok(name), Key::Undated(key)) => Self::Either(name, key),
-            (Err(_), Key::Undated(key)) => Self::Key(key),
-        })
-    }
 }
 
 /// A key that says when it was made.

@@ -81,6 +81,7 @@ mod resumes;
 mod scout;
 mod seen;
 mod snapshots;
+mod sought;
 mod statements;
 mod undated;
 mod unused;
@@ -95,7 +96,7 @@ pub use error::Error;
 pub use feed::Feed;
 pub use heights::Heights;
 pub use keeping::Keeper;
-pub use key::{IdempotencyKey, Key, KeyError, Sought};
+pub use key::{IdempotencyKey, Key, KeyError};
 pub use loads::{CooperativeLoad, Loads, ShardLoad};
 pub use once::OnceRecords;
 pub use patience::Patience;
@@ -105,6 +106,7 @@ pub use reservations::Reservations;
 pub use resumes::Remembered;
 pub use seen::Seen;
 pub use snapshots::{Snapshot, Unrestored};
+pub use sought::{Meaning, Sought};
 pub use statements::{
     Balances, CURSOR_STEP, Copies, EarlierDates, Flow, Horizon, ListedAccount, Mark, MatrixRow,
     Order, Page, Period, PeriodStatement, Positions, Selection, Shelf, Statements, Step, Walk,

@@ -101,6 +101,8 @@ pub struct KeyRecord {
     pub record: Option<OnceRecord>,
     /// Home has forgotten no attempt that was made after this date.
     pub known_since_ms: u64,
+    /// The same, but 0 if it has forgotten none, whenever the network began to have keys.
+    pub(crate) forgotten_ms: u64,
 }
 
 impl UndatedKey {
@@ -242,7 +244,7 @@ impl Client {
         cooperative: CooperativeId,
         key: &UndatedKey,
     ) -> Result<Option<KeyRecord>, Error> {
-        self.pulse_of(cooperative).await?;
+        self.pulse_in_time(cooperative).await?;
         if !self.network().has_once_keys() {
             return Ok(None);
         }
@@ -251,11 +253,12 @@ impl Client {
         Ok(Some(KeyRecord {
             record: found.records.into_values().next(),
             known_since_ms: forgotten_ms.max(self.network().keys_since_ms()),
+            forgotten_ms,
         }))
     }
 
     /// The attempt that holds a cooperative's key, if home remembers one.
-    pub async fn holder_of(
+    async fn holder_of(
         &self,
         submitter: CooperativeId,
         key: &UndatedKey,

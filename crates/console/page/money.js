@@ -236,8 +236,11 @@ function pointAt({ submitter, id }) {
 
 /** A name, COOP.ID, says itself whose transfer it is. A key may have points too. */
 function followNamed(text, cooperative = "") {
-  const form = cooperative.trim() ? /^(\d+)\s*\.\s*([0-9a-f]{8}-[0-9a-f-]{27})$/i : /^(\d+)\s*\.\s*(.*)$/;
-  const [, submitter = cooperative.trim(), id = text.trim()] = text.trim().match(form) ?? [];
+  const [, named = "", rest] = text.trim().match(/^(\d+)\s*\.\s*(.*)$/) ?? [];
+  const submitter = cooperative.trim() || named;
+  // Only the ledger can tell a name from a key, so it gets the whole text.
+  const isName = /^[0-9a-f]{8}-[0-9a-f-]{27}$/i.test(rest);
+  const id = isName ? `${named}.${rest}` : cooperative.trim() ? text.trim() : rest;
   if (submitter && id) followAnother({ submitter, id });
   else fill(byId("path"), trouble("give a cooperative and an id or a key, or a name of the form COOP.ID"));
 }

@@ -14,7 +14,7 @@ use axum::{
 use futures::future::join;
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tallyport_client::{Balance, Client, Error, Sought};
+use tallyport_client::{Balance, Client, Error, Meaning, Sought};
 use tallyport_gateway::Scope;
 use tallyport_protocol::{
     Action, CooperativeId, Digest, Exponent, Leg, Outcome, Purpose, RequestId, RequestKey,
@@ -123,26 +123,36 @@ pub async fn follow(
     caller.needs(Scope::Read)?;
     let number = submitter.trim().parse();
     let number = number.or(Err("a cooperative is given by its number, such as 2"));
-    let submitter = CooperativeId(number.map_err(Refusal::bad_input)?);
+    let own = CooperativeId(number.map_err(Refusal::bad_input)?);
     let (client, sought) = (&console.client, parse::<Sought>(id.trim())?);
-    client.network().shard_of(submitter).ok_or(Error::NoSuchCooperative(submitter))?;
     let reads = |cooperative| console.is_auditor || console.cooperatives.contains(&cooperative);
-    let holder = match sought.key().filter(|_| reads(submitter)) {
-        Some(key) => in_time(client.holder_of(submitter, key)).await?,
-        None => None,
-    };
-    let key = match sought.name().map(|it| it.key(submitter)) {
+    let named = sought.name().map(|it| it.key(own));
+    let submitter = named.map_or(own, |it| it.submitter);
+    client.network().shard_of(submitter).ok_or(Error::NoSuchCooperative(submitter))?;
+    let named = match named {
         Some(alias) if alias.name().is_alias() => {
             let among = if reads(submitter) { &[submitter] } else { &console.cooperatives[..] };
-            in_time(resolve(client, among, alias)).await?.or(holder).ok_or_else(|| {
-                not_found("the cooperative has no entry or notice with this alias: follow its name")
-            })?
+            in_time(resolve(client, among, alias)).await?
         }
-        Some(key) if holder.is_none() || matches!(client.find(key).await, Ok(Some(_))) => key,
-        _ if !reads(submitter) => {
-            return Err(not_found("only its own cooperative can follow a key: follow its name"));
+        named => named,
+    };
+    let is_alias = sought.name().is_some_and(|it| it.is_alias());
+    let mut meaning = Meaning::Request;
+    if reads(submitter) && !(is_alias && named.is_some()) {
+        meaning = client.meaning(&sought, submitter).await?;
+        // The given cooperative's key may begin with another's number.
+        if meaning == Meaning::Request && own != submitter && reads(own) {
+            meaning = client.meaning(&sought, own).await?;
         }
-        _ => holder.ok_or_else(|| not_found(NO_ATTEMPT))?,
+    }
+    let key = match (meaning, named) {
+        (Meaning::Holder(key), _) | (_, Some(key)) => key,
+        _ if is_alias => {
+            let why = "the cooperative has no entry or notice with this alias: follow its name";
+            return Err(not_found(why));
+        }
+        _ if reads(submitter) => return Err(not_found(NO_ATTEMPT)),
+        _ => return Err(not_found("only its own cooperative can follow a key: follow its name")),
     };
     if !reads(key.submitter) {
         let share = in_time(share::find(client, &console.cooperatives, key)).await?;
@@ -153,7 +163,7 @@ pub async fn follow(
         return Ok(Json(Followed { found: share, reservation }).into_response());
     }
     let found = client.find(key).await;
-    if let (Ok(None) | Err(Error::NeverDecided(_)), Some(_)) = (&found, sought.key()) {
+    if meaning != Meaning::Request && matches!(found, Ok(None) | Err(Error::NeverDecided(_))) {
         return Err(not_found(NO_ATTEMPT));
     }
     let is_of_payroll = match &found {

@@ -11,11 +11,13 @@ its key. `_undated.py` has what differs for a key with no date.
 from collections.abc import Callable, Mapping
 from dataclasses import dataclass
 from typing import Any, TypeVar
+from urllib.parse import quote
 from uuid import UUID
 
 import httpx
 
 from . import _wire
+from ._arguments import request_name
 from ._http import Patience, call, endure, is_answer
 from .absence import verify_absence
 from .errors import InvalidManifest, InvalidReceipt, Refused, Unavailable
@@ -195,9 +197,11 @@ def verify_following(
 def fetch_receipt(
     http: httpx.Client, network: Network, patience: Patience, id: UUID | str
 ) -> Receipt:
-    file = call(http, patience, "GET", f"/v1/receipts/{id}").content
+    # The gateway gets it as it was spelled, since that text may be an undated key.
+    name = request_name("id", id)
+    file = call(http, patience, "GET", f"/v1/receipts/{quote(str(id), safe='')}").content
     receipt = verify_following(verify_receipt, file, http, network, patience)
-    if str(id) not in spellings(f"{receipt.submitter}.{receipt.id}"):
+    if name not in spellings(f"{receipt.submitter}.{receipt.id}"):
         raise InvalidReceipt("request", f"it is of request {receipt.id}, and not of {id}")
     return receipt
 

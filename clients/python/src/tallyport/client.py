@@ -333,7 +333,6 @@ class Client:
         For one that came too late this raises `InvalidReceipt`. Its `Aborted` has an `absence`.
         For another cooperative's transfer it raises `Refused`, as `foreign_request`.
         """
-        id = _arguments.request_name("id", id)
         return fetch_receipt(self._http, self.network, Patience(self.timeout), id)
 
     def credit(self, entry: Entry) -> Credit:

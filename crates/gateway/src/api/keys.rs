@@ -118,7 +118,7 @@ async fn find_undated(gateway: &Gateway, key: UndatedKey, deadline: Deadline) ->
     let (dispatcher, client) = (&gateway.dispatcher, gateway.client());
     let read = client.key_record(dispatcher.cooperative, &key);
     let found = dispatcher.in_time(deadline, read).await?.map_err(unanswered)?;
-    let KeyRecord { record, known_since_ms } = found.ok_or(KeyRefusal::EarlierFormat)?;
+    let KeyRecord { record, known_since_ms, .. } = found.ok_or(KeyRefusal::EarlierFormat)?;
     let Some(record) = record else {
         let detail = "the network has decided no attempt with this key since `known_since_ms`";
         return Err(Kind::NotFound.because(detail).knowing_since(known_since_ms));

@@ -4,12 +4,12 @@
 //! is never looked up under its id, which an own request may have too. An alias is looked for in the entries and
 //! the notices, so a payee may hand its entry's `transfer`, or its notice's `reservation`, to the payer.
 //!
-//! A UUID that is no dated key [may be an undated key](Sought) too, so its absence as an id is no outcome.
+//! Any text but a dated key [may be an undated key](Sought) too, so its absence as an id need not be an outcome.
 
 use std::sync::Arc;
 
 use serde::{Deserialize, Deserializer, de::Error as _};
-use tallyport_client::{Error, Sought};
+use tallyport_client::{Error, Meaning, Sought};
 use tallyport_protocol::{RequestId, RequestKey, RequestName};
 use utoipa::IntoParams;
 
@@ -23,7 +23,7 @@ use crate::{
     knowledge::Knowledge,
 };
 
-#[derive(Clone, Copy, Deserialize, IntoParams)]
+#[derive(Deserialize, IntoParams)]
 #[into_params(names("id"), parameter_in = Path)]
 pub struct Name(
     /// The id of an own request, or an entry's `transfer`. A name, `SUBMITTER.ID`, is taken too.
@@ -31,34 +31,38 @@ pub struct Name(
     Spelled,
 );
 
-#[derive(Clone, Copy)]
 struct Spelled {
     name: RequestName,
-    may_be_key: bool,
+    sought: Sought,
 }
 
 impl<'de> Deserialize<'de> for Spelled {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         let text = String::deserialize(deserializer)?;
         let name = text.parse().map_err(D::Error::custom)?;
-        Ok(Self { name, may_be_key: matches!(text.parse(), Ok(Sought::Either(..))) })
+        Ok(Self { name, sought: text.parse().map_err(D::Error::custom)? })
     }
 }
 
 impl From<RequestName> for Name {
     fn from(name: RequestName) -> Self {
-        Self(Spelled { name, may_be_key: false })
+        Self(Spelled { name, sought: Sought::Name(name) })
     }
 }
 
 impl Name {
-    /// Whether the caller may mean an undated key, of which the id's absence says nothing.
-    pub fn may_be_key(self) -> bool {
-        self.0.may_be_key
+    /// For an id that no own request has: whether the caller may mean an undated key, of which that says nothing.
+    pub async fn may_be_key(&self, gateway: &Gateway, deadline: Deadline) -> Answer<bool> {
+        let (sought, own) = (&self.0.sought, gateway.dispatcher.cooperative);
+        if sought.full_name().is_none() {
+            return Ok(sought.key().is_some());
+        }
+        let meaning = in_time(gateway, deadline, |_| gateway.client().meaning_as_key(sought, own));
+        Ok(meaning.await.map_err(unanswered)? != Meaning::Request)
     }
 
     /// Its id, provided that it is an own request's.
-    pub async fn own_id(self, gateway: &Gateway, deadline: Deadline) -> Answer<RequestId> {
+    pub async fn own_id(&self, gateway: &Gateway, deadline: Deadline) -> Answer<RequestId> {
         let key = match self.0.name.is_alias() {
             true => self.resolve(gateway, deadline).await?,
             false => self.0.name.key(gateway.dispatcher.cooperative),
@@ -67,7 +71,7 @@ impl Name {
     }
 
     /// The request that an alias stands for.
-    async fn resolve(self, gateway: &Gateway, deadline: Deadline) -> Answer<RequestKey> {
+    async fn resolve(&self, gateway: &Gateway, deadline: Deadline) -> Answer<RequestKey> {
         let found = in_time(gateway, deadline, |known| async move {
             known.reservations.resolve(self.0.name, &known.entries.statements).await
         });
@@ -82,7 +86,7 @@ impl Name {
 
     /// For an id that no own request has. It fails if the caller may mean another cooperative's transfer, whose
     /// payer has passed on the bare id.
-    pub async fn check_not_foreign(self, gateway: &Gateway, deadline: Deadline) -> Answer<()> {
+    pub async fn check_not_foreign(&self, gateway: &Gateway, deadline: Deadline) -> Answer<()> {
         if self.0.name.submitter.is_some() {
             return Ok(());
         }
@@ -92,7 +96,7 @@ impl Name {
     }
 
     /// Why there is no own request to show.
-    pub async fn not_here(self, gateway: &Gateway, deadline: Deadline) -> Problem {
+    pub async fn not_here(&self, gateway: &Gateway, deadline: Deadline) -> Problem {
         let (own, id) = (gateway.dispatcher.cooperative, self.0.name.id);
         self.check_not_foreign(gateway, deadline).await.err().unwrap_or_else(|| {
             Kind::NotFound.because(format!(

@@ -234,7 +234,7 @@ async fn find(
     match gateway.dispatcher.read(id, deadline, seen).await {
         Ok(Some(record)) if !record.request.is_placeholder() => Ok(Found::Record(record)),
         Ok(_) => Err(name.not_here(gateway, deadline).await),
-        Err(Refusal::NeverDecided(_)) if name.may_be_key() => {
+        Err(Refusal::NeverDecided(_)) if name.may_be_key(gateway, deadline).await? => {
             Err(name.not_here(gateway, deadline).await)
         }
         Err(Refusal::NeverDecided(_)) => {

@@ -4,8 +4,8 @@
 //! shown its own entries of that transfer.
 
 use anyhow::{Context, Result, ensure};
-use futures::FutureExt;
-use tallyport_client::{Client, Error, Sought, UndatedKey};
+use futures::{FutureExt, future::try_join_all};
+use tallyport_client::{Client, Error, Meaning, Sought, UndatedKey};
 use tallyport_protocol::{AccountId, CooperativeId, Entry, RequestKey, RequestName};
 use tokio::time::{Instant, timeout_at};
 
@@ -20,15 +20,18 @@ use crate::{
     statement, undated,
 };
 
-pub async fn run(AgainArgs { name, body, ending }: AgainArgs) -> Result<Answer> {
+pub async fn run(AgainArgs { name: sought, body, ending }: AgainArgs) -> Result<Answer> {
     let ending = Ending::for_request(ending)?;
     let session = &ending.session;
-    let (id, key) = match name {
-        Sought::Name(name) => return by_name(&ending, name, body, None).await,
-        Sought::Either(name, _) if body.is_some() || !on_file(session, name, None)?.is_empty() => {
+    let (id, key) = match &sought {
+        &Sought::Name(name) => return by_name(&ending, name, body, None).await,
+        &Sought::Either(name, _) if body.is_some() || !on_file(session, name, None)?.is_empty() => {
             return by_name(&ending, name, body, None).await;
         }
-        Sought::Either(name, key) => (Some(name), key),
+        &Sought::Either(name, _) if name.submitter.is_some() => {
+            return by_name(&ending, name, body, Some(&sought)).await;
+        }
+        Sought::Either(name, key) => (Some(*name), key),
         Sought::Key(key) => (None, key),
     };
     ensure!(
@@ -37,35 +40,27 @@ pub async fn run(AgainArgs { name, body, ending }: AgainArgs) -> Result<Answer> 
     );
     let own = asker(session, None)?;
     let client = session.connect_to_read(AccountId { cooperative: own, member: 0 })?;
-    // An id that is found needs no more of its shard, which may be making no blocks.
-    if let Some(name) = id {
-        let is_id = match name.is_alias() {
-            true => resolve(session, &client, own, name).await?.is_some(),
-            false => matches!(
-                session.deadline.unless_passed(client.find(name.key(own))).await,
-                Some(Ok(Some(_)))
-            ),
-        };
-        if is_id {
-            return by_name(&ending, name, body, Some(&key)).await;
-        }
+    if let Some(alias) = id.filter(|it| it.is_alias())
+        && resolve(session, &client, own, alias).await?.is_some()
+    {
+        return by_name(&ending, alias, body, None).await;
     }
-    let Some(holder) = session.deadline.unless_passed(client.holder_of(own, &key)).await else {
-        return Ok(undated::unknown(session, &key, Doubt::Timeout));
+    let Some(meaning) = session.deadline.unless_passed(client.meaning(&sought, own)).await else {
+        return Ok(undated::unknown(session, key, Doubt::Timeout));
     };
-    match (holder?, id) {
-        (Some(holder), _) => undated::look_up(&ending, &client, &key, holder).await,
-        (None, Some(name)) => by_name(&ending, name, body, Some(&key)).await,
-        (None, None) => Ok(undated::not_found(&key)),
+    match (meaning?, id) {
+        (Meaning::Holder(holder), _) => undated::look_up(&ending, &client, key, holder).await,
+        (_, Some(name)) => by_name(&ending, name, body, Some(&sought)).await,
+        (_, None) => Ok(undated::not_found(key)),
     }
 }
 
-/// If the text may be an `undated` key too, it is never told that its request is too late.
+/// If the `text` may be an undated key too, it is told that its request is too late only if that key has not paid.
 async fn by_name(
     ending: &Ending,
     mut name: RequestName,
     body: Option<Body>,
-    undated: Option<&UndatedKey>,
+    text: Option<&Sought>,
 ) -> Result<Answer> {
     let session = &ending.session;
     let deadline = Instant::now() + session.deadline.left().unwrap_or(session.timeout);
@@ -109,15 +104,30 @@ async fn by_name(
         Some((entries.first()?.key, entries))
     }
     .shared();
+    // The key is sought meanwhile, so that a name which is still undecided has the whole wait.
+    let undated = text.and_then(|it| Some((it, it.key()?)));
+    let held = async {
+        let (text, undated) = undated.filter(|(text, _)| text.full_name().is_some())?;
+        let meaning = client.meaning(text, key.submitter).await;
+        if let Ok(Meaning::Holder(holder)) = meaning { Some((undated, holder)) } else { None }
+    };
     let found = tokio::select! {
         biased;
         found = client.lookup_within(key, deadline.duration_since(Instant::now())) => found,
         Some((theirs, entries)) = credited.clone() => return Ok(foreign(session, theirs, &entries)),
+        Some((undated, holder)) = held => {
+            return undated::look_up(ending, &client, undated, holder).await;
+        }
     };
     if let Err(Error::NeverDecided(_)) = found
         && let Ok(Some((theirs, entries))) = timeout_at(deadline, credited).await
     {
         return Ok(foreign(session, theirs, &entries));
+    }
+    if let (Err(Error::NeverDecided(_)), Some((text, undated))) = (&found, undated)
+        && let Some(answer) = as_key(ending, &client, text, undated).await?
+    {
+        return Ok(answer);
     }
     let is_of_payroll = match &found {
         Ok(found) => found.request().is_placeholder(),
@@ -155,14 +165,48 @@ async fn by_name(
     if decided.is_some() && filed.len() > 1 {
         warn("this id is on file with other bodies too, which never apply");
     }
-    if let (Err(Error::NeverDecided(_)), Some(key)) = (&found, undated) {
-        return Ok(undated::not_found(key));
-    }
     match (found, &filed[..]) {
         (Ok(found), _) => Ok(ending.decided(&found.receipt())),
         (Err(error), &[only]) => ending.undecided(&client, only, error, true).await,
         (Err(error), _) => ending.undecided(&client, Question { key, body }, error, false).await,
     }
+}
+
+/// What a text is told whose id is too late, unless that is its outcome. As a key, it may be any cooperative's at hand.
+async fn as_key(
+    ending: &Ending,
+    client: &Client,
+    text: &Sought,
+    key: &UndatedKey,
+) -> Result<Option<Answer>> {
+    let session = &ending.session;
+    let Some(submitter) = text.full_name().and_then(|it| it.submitter) else {
+        return Ok(Some(undated::not_found(key)));
+    };
+    let at_hand = session.folder.cooperatives_at_hand();
+    let others = Vec::from_iter(at_hand.filter(|&it| session.only.is_none() && it != submitter));
+    let theirs = match others.is_empty() {
+        true => client.clone(),
+        false => session.connect(session.folder.credentials_of(others.iter().copied())?)?,
+    };
+    let askers = [(client, submitter)].into_iter().chain(others.iter().map(|&it| (&theirs, it)));
+    let meanings = try_join_all(askers.map(|(client, own)| async move {
+        client.meaning_as_key(text, own).await.map(|meaning| (client, meaning))
+    }));
+    let Some(meanings) = session.deadline.unless_passed(meanings).await else {
+        return Ok(Some(undated::unknown(session, key, Doubt::Timeout)));
+    };
+    let mut answer = None;
+    for (client, meaning) in meanings? {
+        match meaning {
+            Meaning::Holder(holder) => {
+                return undated::look_up(ending, client, key, holder).await.map(Some);
+            }
+            Meaning::Unproved => answer = Some(undated::not_found(key)),
+            Meaning::Request => {}
+        }
+    }
+    Ok(answer)
 }
 
 /// The request that an alias stands for, if `own` has an entry or a notice of it.

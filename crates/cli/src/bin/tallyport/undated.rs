@@ -71,7 +71,7 @@ pub fn not_found(key: &UndatedKey) -> Answer {
         .field("doubt", "not_found")
         .paragraph(
             "  No attempt with this undated key was found. One may be on its way, or be over seven days old.\n  \
-             If you mean a request's id, give its name, COOP.ID.",
+             If you mean a request, give its UUIDv7 alone, with hyphens, or any other id as COOP.ID.",
         )
 }
 

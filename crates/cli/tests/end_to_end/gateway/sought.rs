@@ -3,10 +3,13 @@
 use std::fs;
 
 use serde_json::json;
-use tallyport_protocol::Network;
+use tallyport_client::{Client, Config, unix_ms};
+use tallyport_protocol::{
+    AccountId, Action, Amount, CooperativeId, Network, Once, OnceName, OnceTable, Purpose, Transfer,
+};
 
 use super::{caller::Caller, keys::uuid};
-use crate::harness::{ONE_SHARD, Ran, Scratch, replica};
+use crate::harness::{ONE_SHARD, Ran, Scratch, eventually, replica};
 
 #[test]
 fn an_undated_key_is_never_called_too_late_as_an_id() {
@@ -41,6 +44,41 @@ fn an_undated_key_is_never_called_too_late_as_an_id() {
     }
     // As an id, it is too late.
     assert_eq!(scratch.abort_reason(&format!("lookup 1.{id}")), "too_late");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_name_is_not_too_late_if_a_key_of_its_age_has_been_forgotten() {
+    let scratch = Scratch::new();
+    let folder = scratch.create_with_rules(|rules| {
+        (rules.remembered_ids, rules.id_limit, rules.outage_grace_ms) = (4, 128, 0);
+    });
+    let _dev = scratch.dev("--gateways 1");
+    let caller = Caller::spending(&scratch, 1);
+    let [old, young] = [-700_001, -101].map(uuid);
+    for key in &[-700_002, -700_000, -102, -100].map(uuid) {
+        caller.pay(key, "1:1", "2:1", 100).is_problem(402, "expired");
+    }
+    (0..8).for_each(|number| drop(caller.pay(&number.to_string(), "1:2", "2:2", 1).is(200)));
+    let lookup = format!("lookup 1.{old}");
+    assert_eq!(scratch.abort_reason(&lookup), "too_late");
+
+    // It lapses when an undated key of seven days ago would.
+    let once = Once::new(OnceTable::Payments, OnceName::of(&"rent"), 7, unix_ms() + 20_000);
+    let credentials = folder.credentials_of([CooperativeId(1)]).unwrap();
+    let client = Client::connect(folder.network().clone(), credentials, Config::default()).unwrap();
+    let (payer, payee) = (AccountId::new(1, 1), AccountId::new(2, 1));
+    let rent = Action::Transfer(Transfer::between(payer, payee, Amount(1), Purpose::Payment));
+    client.decide_once(client.sign_once(rent, once).unwrap()).await.unwrap();
+    eventually("home has forgotten a key", || {
+        caller.get("/v1/transfers?key=none").is_problem(404, "not_found")["known_since_ms"] != 0
+    });
+
+    assert_eq!(scratch.json(&lookup, 3)["doubt"], "not_found");
+    caller.get(&format!("/v1/receipts/1.{old}")).is_problem(404, "not_found");
+    for name in [old, format!("1.{young}")] {
+        assert_eq!(scratch.abort_reason(&format!("lookup {name} --as 1")), "too_late");
+        assert_eq!(caller.get(&format!("/v1/receipts/{name}")).status, 200);
+    }
 }
 
 #[test]

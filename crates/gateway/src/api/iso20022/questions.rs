@@ -1,8 +1,8 @@
 //! Which status a pacs.028 gets. **A question is a resend that writes nothing.**
 //!
 //! It has no accounts and no amount, so the request of its key lends it those, and its `UETR` if it has none. It is then told
-//! what a resend of that request would be. An id alone does not say which transfer is meant, since a bank may have used
-//! it twice. So `ACSC` needs that request, or else a `UETR` that came with the transfer which has paid.
+//! what a resend of that request would be. Neither an id nor a `UETR` says which transfer is meant, since a bank may have used
+//! both twice. So `ACSC` needs that request, and a `UETR` can only speak against it.
 
 use tallyport_protocol::{Request, Transfer};
 
@@ -98,9 +98,10 @@ impl Call<'_> {
         }
         let has_another_uetr = uetr.is_some()
             && request.is_some_and(|it| it.once.as_ref().is_some_and(|it| it.also.is_some()));
-        let is_meant = of_uetr.map_or(is_of_key && !has_another_uetr, |other| {
-            other.status == Status::Settled && other.request == verdict.request
-        });
+        let is_meant = is_of_key
+            && of_uetr.map_or(!has_another_uetr, |other| {
+                other.status == Status::Settled && other.request == verdict.request
+            });
         let doubt = "its id has paid, but maybe for another transfer: send the transaction again, unchanged";
         Ok(if is_meant { verdict } else { Verdict::pending(doubt) })
     }
