@@ -27,9 +27,7 @@ PATIENCE_MS = 120_000
 
 
 @contextmanager
-def running(
-    *arguments: object, binary: Path = BINARY
-) -> Iterator[subprocess.Popen[str]]:
+def running(*arguments: object, binary: Path = BINARY) -> Iterator[subprocess.Popen[str]]:
     """`tallyport ARGUMENTS --json`, until the block ends."""
     command = [str(word) for word in (binary, *arguments, "--json")]
     with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as process:
@@ -43,17 +41,13 @@ def announcement(process: subprocess.Popen[str]) -> Any:
     """Its line that says that it is ready, or its error."""
     assert process.stdout
     lines = (json.loads(line) for line in process.stdout)
-    return next(
-        line for line in lines if line.get("event") == "ready" or "error" in line
-    )
+    return next(line for line in lines if line.get("event") == "ready" or "error" in line)
 
 
 def ask(url: str, path: str, body: object = None, **headers: str) -> tuple[int, str]:
     connection = HTTPConnection(url.removeprefix("http://"))
     method, sent = ("GET", None) if body is None else ("POST", json.dumps(body))
-    connection.request(
-        method, path, sent, {"Content-Type": "application/json", **headers}
-    )
+    connection.request(method, path, sent, {"Content-Type": "application/json", **headers})
     answer = connection.getresponse()
     return answer.status, answer.read().decode()
 
@@ -98,9 +92,7 @@ class Network:
 
     def run(self, *arguments: object) -> Any:
         command = [str(word) for word in (BINARY, *arguments, "--json")]
-        return json.loads(
-            subprocess.run(command, capture_output=True, check=True).stdout
-        )
+        return json.loads(subprocess.run(command, capture_output=True, check=True).stdout)
 
     def balance(self, account: str) -> int:
         return int(self.run("balance", "--dir", self.folder, account)["balance"])
@@ -121,9 +113,7 @@ def shards() -> int:
 
 @contextmanager
 def started(parent: Path, flags: str) -> Iterator[Network]:
-    size = (
-        f"{flags} --cooperatives 3 --accounts-per-cooperative 50 --gateways 1".split()
-    )
+    size = f"{flags} --cooperatives 3 --accounts-per-cooperative 50 --gateways 1".split()
     for port in random.sample(range(2_048, 7_000, 32), 5):
         folder = parent / str(port)
         with running("dev", "--dir", folder, "--port", port, *size) as dev:
@@ -146,9 +136,7 @@ def browser() -> Iterator[Browser]:
     assert chromium, "install Chromium, or set CHROMIUM to where it is"
     expect.set_options(timeout=PATIENCE_MS)
     with sync_playwright() as playwright:
-        yield playwright.chromium.launch(
-            executable_path=chromium, args=["--disable-quic"]
-        )
+        yield playwright.chromium.launch(executable_path=chromium, args=["--disable-quic"])
 
 
 @pytest.fixture
@@ -158,10 +146,7 @@ def page(browser: Browser) -> Iterator[Page]:
     page = browser.new_context().new_page()
     page.set_default_timeout(PATIENCE_MS)
     page.on("pageerror", lambda error: errors.append(error.message))
-    page.on(
-        "console",
-        lambda said: errors.append(said.text) if "violates" in said.text else None,
-    )
+    page.on("console", lambda said: errors.append(said.text) if "violates" in said.text else None)
     yield page
     page.context.close()
     assert errors == []

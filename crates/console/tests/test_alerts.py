@@ -238,19 +238,13 @@ def case(metrics: Metrics, every_s: int, alert: str | None) -> dict[str, Any]:
 
 
 @pytest.mark.parametrize("alert", CASES)
-def test_an_alert_fires_for_its_trouble_and_only_then(
-    alert: str, tmp_path: Path
-) -> None:
+def test_an_alert_fires_for_its_trouble_and_only_then(alert: str, tmp_path: Path) -> None:
     raising, quiet = CASES[alert]
     assert raising and quiet
     # Prometheus's default, and the runbook's.
     intervals_s = (60, 15)
-    tests = [
-        case(metrics, every_s, alert) for metrics in raising for every_s in intervals_s
-    ]
-    tests += [
-        case(metrics, every_s, None) for metrics in quiet for every_s in intervals_s
-    ]
+    tests = [case(metrics, every_s, alert) for metrics in raising for every_s in intervals_s]
+    tests += [case(metrics, every_s, None) for metrics in quiet for every_s in intervals_s]
     # In the very millisecond of a scrape a range has one more sample than it usually does.
     file = {"rule_files": [str(RULES)], "evaluation_interval": "1m1ms", "tests": tests}
     (tmp_path / "cases.json").write_text(json.dumps(file))
@@ -266,15 +260,11 @@ def test_each_rule_names_a_section_that_exists() -> None:
     assert len(links) == len(CASES)
     for document, anchor in links:
         headings = re.findall(r"(?m)^#+ (.*)", (ROOT / document).read_text().lower())
-        assert anchor in [
-            re.sub(r"[^\w -]", "", it).replace(" ", "-") for it in headings
-        ]
+        assert anchor in [re.sub(r"[^\w -]", "", it).replace(" ", "-") for it in headings]
 
 
 def test_prometheus_takes_the_runbooks_configuration(tmp_path: Path) -> None:
-    [configuration] = re.findall(
-        r"(?s)```yaml\n(.*?)```", (ROOT / "docs/runbook.md").read_text()
-    )
+    [configuration] = re.findall(r"(?s)```yaml\n(.*?)```", (ROOT / "docs/runbook.md").read_text())
     (tmp_path / "prometheus.yml").write_text(configuration)
     shutil.copy(RULES, tmp_path)
     promtool("check", "config", tmp_path / "prometheus.yml")

@@ -44,9 +44,7 @@ def test_a_transfer_is_sent_and_its_path_is_that_of_its_receipt(
         page.get_by_role("button", name="Save receipt").click()
     download.value.save_as(tmp_path / "receipt")
     manifest = network.folder / "network.toml"
-    heights = network.run("verify", "--network", manifest, tmp_path / "receipt")[
-        "heights"
-    ]
+    heights = network.run("verify", "--network", manifest, tmp_path / "receipt")["heights"]
     for shard, deed in (("1", "The decision: commit"), ("2", "Home's commit, applied")):
         row = path.get_by_role("row").filter(has_text=deed)
         expect(row).to_contain_text(f"{shard} / {heights[shard]:,}")
@@ -56,9 +54,7 @@ def test_a_transfer_is_sent_and_its_path_is_that_of_its_receipt(
     page.get_by_role("button", name="Read").click()
     expect(page.locator("#balance")).to_contain_text("10,012.50")
     page.get_by_role("button", name="Run audit").click()
-    expect(page.locator("#audit")).to_contain_text(
-        "All 1,500,000.00 is there, in 150 accounts"
-    )
+    expect(page.locator("#audit")).to_contain_text("All 1,500,000.00 is there, in 150 accounts")
 
 
 def test_an_abort_shows_the_vote_that_caused_it(network: Network, page: Page) -> None:
@@ -83,9 +79,7 @@ def test_a_reservation_and_its_rejection_do_not_look_like_payments(
         page.get_by_label("Transfer id").fill(request["id"])
         page.get_by_role("button", name="Follow").click()
         expect(page.locator("#path")).to_contain_text(request["id"])
-        assert (
-            page.locator("#path .summary b").text_content() == f"{word}: {proves[word]}"
-        )
+        assert page.locator("#path .summary b").text_content() == f"{word}: {proves[word]}"
         expect(page.locator("#path")).to_contain_text("The decision: commit.")
 
 
@@ -105,14 +99,10 @@ def follow_one_with(event: str, network: Network, page: Page, transfer: Any) -> 
     return page.locator("#path tbody tr")
 
 
-def test_a_standing_vote_leaves_two_blocks_and_one_message(
-    network: Network, page: Page
-) -> None:
+def test_a_standing_vote_leaves_two_blocks_and_one_message(network: Network, page: Page) -> None:
     rows = follow_one_with("credit", network, page, form("0:20", "2:20"))
     expect(rows).to_have_count(2)
-    expect(rows.filter(has_text="0 /")).to_contain_text(
-        "The signed request. The decision: commit."
-    )
+    expect(rows.filter(has_text="0 /")).to_contain_text("The signed request. The decision: commit.")
     expect(rows.filter(has_text="2 /")).to_contain_text("had said yes in advance")
     expect(page.locator("#path .arrow")).to_have_class(["arrow commit"])
 
@@ -122,16 +112,12 @@ def test_a_pledge_is_drawn_from_its_preview(network: Network, page: Page) -> Non
     transfer = {"debits": debits, "credits": credits, "reference": ""}
     rows = follow_one_with("pledge", network, page, transfer)
     expect(rows.filter(has_text="A preview")).to_contain_text("1 /")
-    expect(rows.filter(has_text="Shard 1's early yes")).to_contain_text(
-        "The decision: commit."
-    )
+    expect(rows.filter(has_text="Shard 1's early yes")).to_contain_text("The decision: commit.")
     for kind in ("prepare", "vote", "commit"):
         expect(page.locator(f"#path .arrow.{kind}")).to_have_count(1)
 
 
-def test_a_lost_answer_is_unknown_and_sending_again_pays_once(
-    network: Network, page: Page
-) -> None:
+def test_a_lost_answer_is_unknown_and_sending_again_pays_once(network: Network, page: Page) -> None:
     page.goto(f"{network.url}/#token={network.token('spend')}")
     page.route("**/api/send", lose_the_answer, times=1)
     send(page, "0:1", "1:1", "5.00")
@@ -187,22 +173,14 @@ def test_a_late_answer_about_one_transfer_is_not_shown_for_another(
 def test_a_stranger_is_refused_before_its_body_is_read(network: Network) -> None:
     host, port = network.url.removeprefix("http://").split(":")
     for path in ("/api/sign", "/api/send"):
-        with socket.create_connection(
-            (host, int(port)), PATIENCE_MS / 1_000
-        ) as stranger:
+        with socket.create_connection((host, int(port)), PATIENCE_MS / 1_000) as stranger:
             head = f"POST {path} HTTP/1.1\r\nHost: {host}\r\nContent-Type: application/json\r\n"
             stranger.sendall(f"{head}Content-Length: 100000\r\n\r\n".encode())
             assert stranger.makefile("rb").read().startswith(b"HTTP/1.1 401")
 
 
-def test_accounts_need_a_token_and_spending_needs_the_other(
-    network: Network, page: Page
-) -> None:
-    url, read, spend = (
-        network.url,
-        bearer(network.token("read")),
-        bearer(network.token("spend")),
-    )
+def test_accounts_need_a_token_and_spending_needs_the_other(network: Network, page: Page) -> None:
+    url, read, spend = network.url, bearer(network.token("read")), bearer(network.token("spend"))
     signed = json.loads(ask(url, "/api/sign", form("0:2", "0:3"), **spend)[1])
     reads = [("/api/accounts/0:2", None), (f"/api/transfers/0/{signed['id']}", None)]
     spends = [("/api/sign", form("0:2", "0:3")), ("/api/send", signed)]
@@ -223,12 +201,8 @@ def test_accounts_need_a_token_and_spending_needs_the_other(
     assert json.loads(ask(url, "/api/network")[1])["audit"]["latest"]["details"] is None
 
 
-def test_a_cooperatives_console_shows_and_spends_only_its_own(
-    network: Network, page: Page
-) -> None:
-    with running(
-        "console", "--dir", network.folder, "--as", 1, "--listen", "127.0.0.1:0"
-    ) as own:
+def test_a_cooperatives_console_shows_and_spends_only_its_own(network: Network, page: Page) -> None:
+    with running("console", "--dir", network.folder, "--as", 1, "--listen", "127.0.0.1:0") as own:
         url = announcement(own)["url"]
         token = (network.folder / "console/1/spend.token").read_text().strip()
         assert ask(url, "/api/accounts/1:2", **bearer(token))[0] == 200
@@ -242,17 +216,10 @@ def test_a_cooperatives_console_shows_and_spends_only_its_own(
     expect(page.locator("#verdict")).to_contain_text("No news")
 
 
-def test_a_site_that_points_its_name_at_the_console_gets_nothing(
-    network: Network,
-) -> None:
+def test_a_site_that_points_its_name_at_the_console_gets_nothing(network: Network) -> None:
     for path in ("/", "/api/network", "/metrics"):
         assert ask(network.url, path, Host="localhost:8300")[0] == 200
-        for name in (
-            "evil.example",
-            "127.0.0.1.evil.example:8300",
-            "localhost.evil.example",
-            "",
-        ):
+        for name in ("evil.example", "127.0.0.1.evil.example:8300", "localhost.evil.example", ""):
             assert ask(network.url, path, Host=name)[0] == 421, name
 
 
@@ -277,20 +244,14 @@ def test_the_alert_rules_name_only_metrics_that_exist(network: Network) -> None:
     assert len(syncs) == 2 and all(float(value) > 0 for value in syncs)
 
 
-def test_a_killed_replica_shows_and_so_does_a_stalled_shard(
-    network: Network, page: Page
-) -> None:
+def test_a_killed_replica_shows_and_so_does_a_stalled_shard(network: Network, page: Page) -> None:
     page.goto(f"{network.url}/#token={network.token('spend')}")
     verdict = page.locator("#verdict")
     expect(verdict).to_contain_text("All 21 replicas are voting")
     network.kill("2-3")
     expect(verdict).to_have_text("All 3 shards are serving.Replica 2-3 is down.")
-    expect(
-        page.get_by_role("button", name="Shard 2, degraded").locator(".down")
-    ).to_have_count(1)
-    expect(page.locator("#shard").get_by_role("row", name="2-3")).to_contain_text(
-        "down"
-    )
+    expect(page.get_by_role("button", name="Shard 2, degraded").locator(".down")).to_have_count(1)
+    expect(page.locator("#shard").get_by_role("row", name="2-3")).to_contain_text("down")
 
     network.kill("2-4")
     expect(verdict).to_contain_text("Shard 2 cannot lose another replica")
@@ -300,9 +261,7 @@ def test_a_killed_replica_shows_and_so_does_a_stalled_shard(
     expect(page).to_have_title("Shard 2 is stalled. · Tallyport")
     send(page, "0:9", "2:9", "1.00")
     expect(page.locator("#sent")).to_contain_text("Aborted: shard unavailable (2:9)")
-    expect(page.locator("#backlogs")).to_contain_text(
-        "Shard 2 has left batches waiting"
-    )
+    expect(page.locator("#backlogs")).to_contain_text("Shard 2 has left batches waiting")
     metrics = ask(network.url, "/metrics")[1]
     assert 'tallyport_shard_serving{shard="2"} 0' in metrics
     assert 'tallyport_seen_down{shard="2",replica="2-3"} 1' in metrics
@@ -312,16 +271,9 @@ def test_a_killed_replica_shows_and_so_does_a_stalled_shard(
         expect(page.locator("#backlogs")).to_contain_text("Nothing is waiting")
 
 
-def test_a_liar_is_shown_caught_and_cannot_move_the_rate(
-    network: Network, page: Page
-) -> None:
+def test_a_liar_is_shown_caught_and_cannot_move_the_rate(network: Network, page: Page) -> None:
     network.kill("0-0")
-    liar = (
-        "liar",
-        network.folder / "replicas/0-0",
-        "--lies",
-        "equivocate,inflated-view",
-    )
+    liar = ("liar", network.folder / "replicas/0-0", "--lies", "equivocate,inflated-view")
     with running(*liar, binary=BINARY.with_name("tallyport-lab")):
         page.goto(network.url)
         expect(page.locator("#verdict")).to_contain_text("Replica 0-0 was caught lying")

@@ -59,9 +59,7 @@ def test_no_question_waits_behind_an_equal_one(network: Network, page: Page) -> 
     assert set(page.evaluate("modes")) == {"no-store"}
 
 
-def test_a_key_may_have_a_full_stop_and_an_abort_is_explained(
-    network: Network, page: Page
-) -> None:
+def test_a_key_may_have_a_full_stop_and_an_abort_is_explained(network: Network, page: Page) -> None:
     page.goto(f"{network.url}/#token={network.token('spend')}")
     page.get_by_label("Submitting cooperative").fill("1")
     page.get_by_label("Transfer id").fill("2027.05-rent")
@@ -79,9 +77,7 @@ def test_a_replaced_key_makes_no_replica_seem_down(network: Network) -> None:
     seen = set()
     with ThreadPoolExecutor() as pool:
         for cooperative in range(3):
-            rekey = pool.submit(
-                network.run, "amend", "--dir", network.folder, "rekey", cooperative
-            )
+            rekey = pool.submit(network.run, "amend", "--dir", network.folder, "rekey", cooperative)
             heights: set[int] = set()
             while len(heights) < 4:
                 condition, height, down = shard(network)
@@ -99,9 +95,7 @@ def test_a_shard_that_is_back_is_not_called_stalled(network: Network) -> None:
         time.sleep(0.1)
     with ExitStack() as replicas:
         for index in range(7):
-            replicas.enter_context(
-                running("replica", network.folder / f"replicas/0-{index}")
-            )
+            replicas.enter_context(running("replica", network.folder / f"replicas/0-{index}"))
         status = [BINARY, "status", "--dir", network.folder]
         while subprocess.run(status, capture_output=True, check=False).returncode != 0:
             time.sleep(0.05)

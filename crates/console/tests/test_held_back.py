@@ -22,9 +22,7 @@ def short_queues(network: Network) -> Iterator[None]:
     with ExitStack() as replicas:
         for folder in sorted((network.folder / "replicas").iterdir()):
             settings = folder / "replica.toml"
-            text, edits = re.subn(
-                r"queue_weight = \d+", "queue_weight = 100", settings.read_text()
-            )
+            text, edits = re.subn(r"queue_weight = \d+", "queue_weight = 100", settings.read_text())
             assert edits == 1
             settings.write_text(text)
             network.kill(folder.name)
@@ -39,26 +37,13 @@ def test_a_flooder_is_shown_held_back_but_not_to_strangers(
     page.goto(f"{network.url}/#token={network.token('read')}")
     expect(page.locator("#verdict")).to_contain_text("The shard is serving")
     expect(page.locator("#held")).to_be_hidden()
-    load = [
-        "--workload",
-        "uniform",
-        "--rate",
-        "5",
-        "--seconds",
-        "40",
-        "--flood",
-        "60000",
-    ]
+    load = ["--workload", "uniform", "--rate", "5", "--seconds", "40", "--flood", "60000"]
     lab = BINARY.with_name("tallyport-lab")
     with running("run", "--dir", network.folder, "--out", tmp_path, *load, binary=lab):
         row = page.locator("#held-back tbody tr").filter(has_text="more than its queue")
         flooder = row.locator("b").inner_text()
-        expect(page.locator("#verdict")).to_contain_text(
-            f"Cooperative {flooder} is being held"
-        )
+        expect(page.locator("#verdict")).to_contain_text(f"Cooperative {flooder} is being held")
         assert "queue_full" not in ask(network.url, "/api/network")[1]
-        metrics = [
-            ask(f"127.0.0.2:{network.first_port + i}", "/metrics")[1] for i in range(7)
-        ]
+        metrics = [ask(f"127.0.0.2:{network.first_port + i}", "/metrics")[1] for i in range(7)]
         assert 'fate="dropped",reason="queue_full"' in "".join(metrics)
     expect(page.locator("#held")).to_be_hidden()

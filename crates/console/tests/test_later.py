@@ -4,17 +4,7 @@ import re
 from pathlib import Path
 
 import pytest
-from conftest import (
-    OPENING,
-    Network,
-    ask,
-    bearer,
-    form,
-    lose_the_answer,
-    running,
-    send,
-    started,
-)
+from conftest import OPENING, Network, ask, bearer, form, lose_the_answer, running, send, started
 from playwright.sync_api import Page, Route, expect
 
 
@@ -23,9 +13,7 @@ def shards() -> int:
     return 2
 
 
-def test_a_tab_that_outlives_its_network_forgets_no_transfer(
-    network: Network, page: Page
-) -> None:
+def test_a_tab_that_outlives_its_network_forgets_no_transfer(network: Network, page: Page) -> None:
     def as_another_network(route: Route) -> None:
         answer = route.fetch().json()
         answer["picture"]["network"] = "0" * 64
@@ -57,10 +45,7 @@ def test_a_tab_neither_sends_nor_looks_up_a_transfer_on_another_network(
     def to_the_new_network(route: Route) -> None:
         """It has the same address and the same tokens, and the tab has yet to see its picture."""
         url = route.request.url.replace(network.url, new.url)
-        headers = {
-            **route.request.headers,
-            "authorization": f"Bearer {new.token('spend')}",
-        }
+        headers = {**route.request.headers, "authorization": f"Bearer {new.token('spend')}"}
         route.fulfill(response=route.fetch(url=url, headers=headers))
 
     with started(tmp_path, "--shards 1") as new:
@@ -85,22 +70,14 @@ def test_a_tab_neither_sends_nor_looks_up_a_transfer_on_another_network(
         page.unroute_all(behavior="ignoreErrors")
 
 
-def test_a_path_that_was_in_flight_is_brought_up_to_date(
-    network: Network, page: Page
-) -> None:
-    paid = network.run(
-        "transfer", "--dir", network.folder, "--from", "0:7=1", "--to", "1:7=1"
-    )
+def test_a_path_that_was_in_flight_is_brought_up_to_date(network: Network, page: Page) -> None:
+    paid = network.run("transfer", "--dir", network.folder, "--from", "0:7=1", "--to", "1:7=1")
     early = {"error": "the transfer is decided, and in flight"}
-    page.route(
-        "**/api/transfers/**", lambda route: route.fulfill(status=503, json=early)
-    )
+    page.route("**/api/transfers/**", lambda route: route.fulfill(status=503, json=early))
     page.goto(f"{network.url}/#token={network.token('read')}")
     page.get_by_label("Transfer id").fill(paid["name"])
     page.get_by_role("button", name="Follow").click()
-    expect(page.locator("#path")).to_contain_text(
-        re.compile(r"in flight.*That was at \d\d:")
-    )
+    expect(page.locator("#path")).to_contain_text(re.compile(r"in flight.*That was at \d\d:"))
     page.unroute("**/api/transfers/**")
     expect(page.locator("#path")).to_contain_text("Committed")
     assert "in flight" not in page.inner_text("#path")
@@ -111,9 +88,7 @@ def lose_it(route: Route) -> None:
     route.abort()
 
 
-def test_a_reloaded_tab_looks_up_an_unsettled_transfer(
-    network: Network, page: Page
-) -> None:
+def test_a_reloaded_tab_looks_up_an_unsettled_transfer(network: Network, page: Page) -> None:
     page.goto(f"{network.url}/#token={network.token('spend')}")
     page.route("**/api/send", lose_it)
     send(page, "0:8", "1:8", "1.00")
@@ -141,9 +116,7 @@ def test_the_legs_come_back_when_a_transfer_turns_out_to_have_aborted(
     assert fields == ["0:9", "1.25", "1:4000", "1.25", "rent"]
 
 
-def test_a_tab_in_the_background_says_that_it_has_no_news(
-    network: Network, page: Page
-) -> None:
+def test_a_tab_in_the_background_says_that_it_has_no_news(network: Network, page: Page) -> None:
     hide = "value => Object.defineProperty(document, 'hidden', { value, configurable: true }) && 0"
     page.goto(network.url)
     expect(page.locator("#verdict")).to_contain_text("serving")
@@ -167,9 +140,7 @@ def test_a_transfer_is_not_called_in_flight_once_it_has_settled(
     assert "In flight" not in page.locator("#unsettled").inner_text()
 
 
-def test_a_balance_follows_a_transfer_that_settles_later(
-    network: Network, page: Page
-) -> None:
+def test_a_balance_follows_a_transfer_that_settles_later(network: Network, page: Page) -> None:
     page.goto(f"{network.url}/#token={network.token('spend')}")
     page.route("**/api/send", lambda route: route.abort())
     with page.expect_request("**/api/send") as sending:
@@ -190,27 +161,20 @@ def test_a_balance_follows_a_transfer_that_settles_later(
     expect(page.locator("#balance")).to_contain_text("10,001.00")
 
 
-def test_a_notice_says_when_its_transfer_is_too_late(
-    network: Network, page: Page
-) -> None:
+def test_a_notice_says_when_its_transfer_is_too_late(network: Network, page: Page) -> None:
     page.goto(f"{network.url}/#token={network.token('spend')}")
     page.route("**/api/send", lambda route: route.abort())
     send(page, "0:5", "1:5", "1.00")
     expect(page.locator("#unsettled")).to_contain_text("Outcome unknown")
     expect(page.locator("#unsettled")).not_to_contain_text("does not answer")
     # A real home says this only after a minute, and many other requests.
-    page.route(
-        "**/api/transfers/**",
-        lambda route: route.fulfill(status=410, json={"error": ""}),
-    )
+    page.route("**/api/transfers/**", lambda route: route.fulfill(status=410, json={"error": ""}))
     expect(page.locator("#unsettled")).to_contain_text("Too late")
     page.get_by_role("button", name="Dismiss").click()
     expect(page.get_by_role("button", name="Send", exact=True)).to_be_enabled()
 
 
-def test_a_halted_shard_that_runs_is_not_called_serving(
-    network: Network, page: Page
-) -> None:
+def test_a_halted_shard_that_runs_is_not_called_serving(network: Network, page: Page) -> None:
     for index in range(4, 7):
         network.kill(f"1-{index}")
     network.run("amend", "--dir", network.folder, "halt", 1)
@@ -219,7 +183,5 @@ def test_a_halted_shard_that_runs_is_not_called_serving(
         running("replica", network.folder / "replicas/1-5"),
     ):
         page.goto(network.url)
-        expect(page.locator("#verdict")).to_contain_text(
-            "Shard 1 is halted", timeout=60_000
-        )
+        expect(page.locator("#verdict")).to_contain_text("Shard 1 is halted", timeout=60_000)
         assert 'tallyport_shard_serving{shard="1"} 0' in ask(network.url, "/metrics")[1]

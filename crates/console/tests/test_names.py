@@ -23,9 +23,7 @@ def test_every_route_refuses_what_it_does_not_know(network: Network) -> None:
     assert network.balance("0:2") == 1_000_000
 
 
-def test_a_name_leads_to_its_own_submitters_transfer(
-    network: Network, page: Page
-) -> None:
+def test_a_name_leads_to_its_own_submitters_transfer(network: Network, page: Page) -> None:
     transfer = ("transfer", "--dir", network.folder, "--key", network.run("key")["key"])
     theirs = network.run(*transfer, "--from", "1:7=7.00", "--to", "2:9=7.00")
     network.run(*transfer, "--from", "2:9=0.03", "--to", "0:4=0.03")
@@ -36,16 +34,12 @@ def test_a_name_leads_to_its_own_submitters_transfer(
         page.locator("#follow [name=submitter]").fill("2")
         page.locator("#follow [name=request]").fill(followed)
         page.get_by_role("button", name="Follow").click()
-        expect(page.locator("#path")).to_contain_text(
-            f"{theirs['id']} of cooperative 1"
-        )
+        expect(page.locator("#path")).to_contain_text(f"{theirs['id']} of cooperative 1")
         expect(page.locator("#path")).to_contain_text("7.00")
 
 
 def test_a_payees_console_looks_up_its_own_credit(network: Network) -> None:
-    paid = network.run(
-        "transfer", "--dir", network.folder, "--from", "1:9=1", "--to", "2:9=1"
-    )
+    paid = network.run("transfer", "--dir", network.folder, "--from", "1:9=1", "--to", "2:9=1")
     flags = ("--dir", network.folder, "--as", 2, "--listen", "127.0.0.1:0")
     with running("console", *flags) as console:
         url = announcement(console)["url"]

@@ -34,9 +34,7 @@ def button(page: Page, name: str) -> Locator:
 def await_refresh(page: Page) -> None:
     """The page asks again only once it has drawn the last answer."""
     for _ in range(2):
-        page.wait_for_event(
-            "request", lambda request: request.url.endswith("/api/network")
-        )
+        page.wait_for_event("request", lambda request: request.url.endswith("/api/network"))
 
 
 def id_in(panel: Locator) -> str:
@@ -50,9 +48,7 @@ def test_a_tick_stands_only_beside_what_was_certified(page: Page) -> None:
         return page.get_by_role("heading").filter(has_text=heading).locator(".proved")
 
     expect(page.locator("#audit")).to_contain_text("Not run yet")
-    assert not any(
-        tick(heading).is_visible() for heading in ("audit", "Balance", "path")
-    )
+    assert not any(tick(heading).is_visible() for heading in ("audit", "Balance", "path"))
     button(page, "Run audit").press("Enter")
     expect(page.locator("#audit")).to_contain_text("Balanced")
     expect(tick("audit")).to_be_visible()
@@ -72,9 +68,7 @@ def test_a_refresh_keeps_the_focus_the_scrolling_and_a_selection(page: Page) -> 
     assert table.evaluate(state) == before
 
 
-def test_the_keyboard_alone_passes_the_table_and_pays(
-    network: Network, page: Page
-) -> None:
+def test_the_keyboard_alone_passes_the_table_and_pays(network: Network, page: Page) -> None:
     def tab_to(target: Locator) -> None:
         for _ in range(10):
             page.keyboard.press("Tab")
@@ -101,9 +95,7 @@ def test_the_keyboard_alone_passes_the_table_and_pays(
     assert page.evaluate("document.documentElement.scrollWidth") <= 420
 
 
-@pytest.mark.parametrize(
-    ("payee", "way"), [("1:2", "Look it up"), ("1:3", "Send it again")]
-)
+@pytest.mark.parametrize(("payee", "way"), [("1:2", "Look it up"), ("1:3", "Send it again")])
 def test_a_transfer_that_is_put_off_keeps_its_id_until_it_is_settled(
     network: Network, page: Page, payee: str, way: str
 ) -> None:
@@ -120,18 +112,14 @@ def test_a_transfer_that_is_put_off_keeps_its_id_until_it_is_settled(
     later = page.context.new_page()
     page.close()
     visit(network, later)
-    expect(later.locator("#sent")).to_contain_text(
-        re.compile(f"unknown.*{id}.*to {payee}")
-    )
+    expect(later.locator("#sent")).to_contain_text(re.compile(f"unknown.*{id}.*to {payee}"))
     button(later, way).click()
     expect(later.locator("#path")).to_contain_text(re.compile(f"Committed.*{id}"))
     expect(later.locator("#sent")).not_to_contain_text("unknown")
     assert network.balance(payee) == OPENING + 500
 
 
-@pytest.mark.parametrize(
-    ("payee", "way"), [("1:41", "Look it up"), ("1:42", "Dismiss")]
-)
+@pytest.mark.parametrize(("payee", "way"), [("1:41", "Look it up"), ("1:42", "Dismiss")])
 def test_forgetting_the_token_leaves_only_an_unsettled_transfers_id(
     network: Network, page: Page, payee: str, way: str
 ) -> None:
@@ -156,9 +144,7 @@ def test_forgetting_the_token_leaves_only_an_unsettled_transfers_id(
     assert network.balance(payee) == OPENING + 7_319
 
 
-def test_a_second_tab_is_shut_while_a_transfer_is_unsettled(
-    network: Network, page: Page
-) -> None:
+def test_a_second_tab_is_shut_while_a_transfer_is_unsettled(network: Network, page: Page) -> None:
     other = page.context.new_page()
     visit(network, other)
     page.route("**/api/send", lose_the_answer, times=1)
@@ -192,16 +178,12 @@ def test_no_old_balance_stays_beside_a_new_answer(page: Page) -> None:
 
 
 @pytest.mark.parametrize("answer", ["Nothing was sent", "Outcome unknown", "Aborted"])
-def test_no_old_commit_stays_beside_a_new_answer(
-    network: Network, page: Page, answer: str
-) -> None:
+def test_no_old_commit_stays_beside_a_new_answer(network: Network, page: Page, answer: str) -> None:
     send(page, "0:9", "1:9", "1.00")
     expect(page.locator("#path")).to_contain_text("Committed")
     if answer == "Aborted":
         spend = bearer(network.token("spend"))
-        signed = json.loads(
-            ask(network.url, "/api/sign", form("0:9", "1:4000"), **spend)[1]
-        )
+        signed = json.loads(ask(network.url, "/api/sign", form("0:9", "1:4000"), **spend)[1])
         ask(network.url, "/api/send", signed, **spend)
         page.get_by_label("Transfer id").fill(signed["id"])
         button(page, "Follow").click()
@@ -215,9 +197,7 @@ def test_no_old_commit_stays_beside_a_new_answer(
 def test_an_empty_field_is_named_by_its_row(page: Page) -> None:
     def refuses(name: str, field: Locator) -> None:
         button(page, "Send").click()
-        expect(page.locator("#outcome")).to_have_text(
-            f"Nothing was sent: {name} is empty."
-        )
+        expect(page.locator("#outcome")).to_have_text(f"Nothing was sent: {name} is empty.")
         expect(field).to_be_focused()
 
     page.get_by_label("From account").fill("0:10")
@@ -232,19 +212,10 @@ def test_an_empty_field_is_named_by_its_row(page: Page) -> None:
 
 @pytest.mark.parametrize(
     ("code", "typed", "zero", "shown", "minor_units"),
-    [
-        ("KWD", "0.125", "0.000", "1,000.125", 125),
-        ("JPY", "1250", "0", "1,001,250", 1_250),
-    ],
+    [("KWD", "0.125", "0.000", "1,000.125", 125), ("JPY", "1250", "0", "1,001,250", 1_250)],
 )
 def test_amounts_have_the_networks_decimals(
-    page: Page,
-    tmp_path: Path,
-    code: str,
-    typed: str,
-    zero: str,
-    shown: str,
-    minor_units: int,
+    page: Page, tmp_path: Path, code: str, typed: str, zero: str, shown: str, minor_units: int
 ) -> None:
     with started(tmp_path, f"--shards 1 --currency {code}") as network:
         visit(network, page)

@@ -18,17 +18,13 @@ def shards() -> int:
 
 
 def condition(url: str) -> str:
-    return str(
-        json.loads(ask(url, "/api/network")[1])["picture"]["shards"][0]["condition"]
-    )
+    return str(json.loads(ask(url, "/api/network")[1])["picture"]["shards"][0]["condition"])
 
 
 @pytest.fixture
 def console(network: Network) -> Iterator[tuple[Popen[str], str]]:
     """It has just begun to take the shard's pulse."""
-    with running(
-        "console", "--dir", network.folder, "--listen", "127.0.0.1:0"
-    ) as process:
+    with running("console", "--dir", network.folder, "--listen", "127.0.0.1:0") as process:
         url = announcement(process)["url"]
         while condition(url) == "stalled":
             time.sleep(1)

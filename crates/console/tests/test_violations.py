@@ -10,15 +10,9 @@ def test_a_restarted_console_shows_the_violation_until_an_audit_balances(
     network: Network, page: Page
 ) -> None:
     kept = network.folder / "console/violation.json"
-    finding = {
-        "time_ms": 1,
-        "balanced": False,
-        "details": {"violation": "1.00 is missing"},
-    }
+    finding = {"time_ms": 1, "balanced": False, "details": {"violation": "1.00 is missing"}}
     kept.write_text(json.dumps(finding))
-    with running(
-        "console", "--dir", network.folder, "--listen", "127.0.0.1:0"
-    ) as console:
+    with running("console", "--dir", network.folder, "--listen", "127.0.0.1:0") as console:
         url = announcement(console)["url"]
         assert "tallyport_audit_balanced 0" in ask(url, "/metrics")[1].replace("{}", "")
         page.goto(f"{url}/#token={network.token('read')}")
