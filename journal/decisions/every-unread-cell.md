@@ -22,6 +22,7 @@ A hint that is also a word or a name counts only as a whole phrase, and in a fur
 It also found 12 ordinary sheets that were now refused, for `Aud Hansen`, `bob@example.com` or the surname `Leone`. So no majority decides a sure hint, but doubtful words do need one, and a list of headings cannot replace it.
 Two of those sheets stay refused. In Windows-1252 the `à` or the dash of a title is one byte that is no UTF-8, just as `£` is, and the message says to save the file as UTF-8.
 A third test found that one `Dr` among several `Credit` had become too doubtful to count. It now counts in any column that marks a credit. That test also found innocent text that is still refused, such as the title `Acme(R) payroll`, the heading `Hours (FT)` and the address `aud@example.com`. A flag or another title gets past each.
+A cell such as `Salary (KES)` [still paid](../bugs/w216-a-currency-that-is-also-a-word.md), so brackets now make a code or a name sure.
 
 **What no reader can tell.** A currency or a debit that is spelt out in a language that the lists lack, in a column with no bare currency, gets only the warning that names each unread column.
 A network that has named no currency takes a file that is wholly in any one.

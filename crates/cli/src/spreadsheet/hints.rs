@@ -1,7 +1,7 @@
 //! What free text may say of the amounts: that they are in some currency, or that they are debits.
 //!
-//! A hint is *sure* if it can hardly be anything else, as `£`, `USD`, `dollars`, `in Ft` and `debit` are. Others are also
-//! ordinary words or names, as `RON`, `Ft`, `Rand` and `Dr` are. Most of those are found only as a whole *phrase*: all
+//! A hint is *sure* if it can hardly be anything else, as `£`, `USD`, `dollars`, `in Ft`, `(RON)` and `debit` are. Others are
+//! also ordinary words or names, as `RON`, `Ft`, `Rand` and `Dr` are. Most of those are found only as a whole *phrase*: all
 //! that stands between punctuation, figures and words such as `in`.
 
 use std::{collections::HashMap, sync::LazyLock};
@@ -11,7 +11,7 @@ use iso_currency::Currency;
 use super::currency;
 
 /// Codes that are also words or names.
-const WORDS: &str = "ALL AMD BAM BOB BOV CHE COP COU CUP DOP ERN GEL ILS KES LAK MAD MOP MUR NAD NIO PAB PEN PHP RON \
+const WORDS: &str = "ALL AMD BAM BOB BOV CHE COP COU CUP DOP ERN GEL ILS LAK MAD MOP MUR NAD NIO PAB PEN PHP RON \
                      RUB SAR SOS TOP TRY VED VES YER";
 
 const DEBITS: &str = "debit dbit débit débito debet addebito lastschrift deduction deduct abzug \
@@ -95,8 +95,10 @@ pub fn hints(whole: &str) -> Vec<Hint> {
             |it: &&str| !it.contains(|it: char| !it.is_numeric()) || is_among(ANNOUNCERS, it);
         let mut at = 0;
         for phrase in words.split(is_break) {
+            let is_announced = |at: usize| at > 0 && is_among(ANNOUNCERS, words[at - 1]);
+            let is_set_off = is_in_brackets || is_announced(at);
             for word in phrase {
-                let is_announced = at > 0 && is_among(ANNOUNCERS, words[at - 1]);
+                let is_announced = is_announced(at);
                 let is_phrase = phrase.len() == 1;
                 hints.extend(of_word(
                     word,
@@ -104,7 +106,7 @@ pub fn hints(whole: &str) -> Vec<Hint> {
                 ));
                 at += 1;
             }
-            hints.extend(of_name(phrase));
+            hints.extend(of_name(phrase, is_set_off));
             at += 1;
         }
     }
@@ -139,7 +141,7 @@ fn of_word(word: &str, place: Place) -> Option<Hint> {
         hint(word, Meaning::Undecoded, false).filter(|_| bare.chars().count() <= longest)
     } else if let Some(code) = currency::of_code(word).map(|it| it.code()) {
         let is_code = !is_among(WORDS, word);
-        let is_sure = (word == code && (is_code || place.is_announced || is_priced))
+        let is_sure = (word == code && (is_code || is_set_off || place.is_announced || is_priced))
             || (word == lower && is_code);
         let is_meant = is_set_off
             || (word == code && place.is_in_prose)
@@ -163,7 +165,7 @@ fn of_word(word: &str, place: Place) -> Option<Hint> {
 }
 
 /// A phrase that has only words of a currency's name, as `US dollar` and `Swiss francs` have.
-fn of_name(phrase: &[&str]) -> Option<Hint> {
+fn of_name(phrase: &[&str], is_set_off: bool) -> Option<Hint> {
     let words = Vec::from_iter(phrase.iter().map(|it| it.replace('.', "").to_lowercase()));
     let unit = words.last()?;
     let mut named = UNITS.get(unit).or_else(|| UNITS.get(unit.strip_suffix('s')?))?.clone();
@@ -174,7 +176,8 @@ fn of_name(phrase: &[&str]) -> Option<Hint> {
         words[..words.len() - 1].iter().all(is_its)
     });
     let meaning = Meaning::Currency(named.iter().map(Currency::code).collect());
-    (!named.is_empty()).then(|| Hint { text: phrase.join(" "), meaning, is_sure: words.len() > 1 })
+    let is_sure = is_set_off || words.len() > 1;
+    (!named.is_empty()).then(|| Hint { text: phrase.join(" "), meaning, is_sure })
 }
 
 /// Whether Unicode calls it a currency's symbol.

@@ -625,3 +625,22 @@ fn one_dr_among_credits_marks_a_debit() {
     );
     assert_eq!(in_euros("account,balance,Name\n0:1,10,Rand\n").err(), None);
 }
+
+#[test]
+fn a_currency_that_is_also_a_word_refuses_the_file_among_other_words() {
+    let is_refused = |sheet: String| {
+        assert!(in_euros(&sheet).is_err_and(|it| it.contains("--ignore-column")), "{sheet}");
+    };
+    for text in ["Salary (KES)", "Salary [RON]", "Salary (Rand)", "Paid in Sterling", "SALARY KES"]
+    {
+        is_refused(with_column("Kind", ["Wages", text]));
+    }
+    for text in ["Salary RON", "Salary - PHP", "Salary (KSh)", "Salary (kr)"] {
+        is_refused(with_column("Kind", [text, text]));
+    }
+    for name in ["salary_kes", "Currency (RON)", "Ccy USD"] {
+        is_refused(with_column(name, ["", ""]));
+    }
+    let own = with_column("Salary (KES)", ["Salary (KES)", "Salary (KSh)"]);
+    assert_eq!(open(own, &major(Some("KES"))).err(), None);
+}

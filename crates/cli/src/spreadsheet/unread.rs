@@ -61,9 +61,12 @@ impl<'a> Unread<'a> {
         let mut columns = BTreeMap::new();
         for (place, name) in heading.names.iter().enumerate() {
             let is_vouched = flags.ignore_column.iter().any(|it| it.eq_ignore_ascii_case(name));
-            if !is_vouched && !heading.roles.contains_key(&place) {
-                let at = format!("in the heading {}", shown(name));
-                judge.of_all_rows(heading.lines.0, name, &at, IN_A_COLUMN);
+            if is_vouched {
+                continue;
+            }
+            let at = format!("in the heading {}", shown(name));
+            judge.of_all_rows(heading.lines.0, name, &at, IN_A_COLUMN);
+            if !heading.roles.contains_key(&place) {
                 let has_names = letters(name).contains("name");
                 columns.insert(place, Column { has_names, ..Column::default() });
             }
@@ -91,7 +94,7 @@ impl<'a> Unread<'a> {
         self.rows += 1;
         'cells: for (&place, column) in self.columns.range_mut(..cells.len()) {
             let text = &*cells[place].text;
-            let (mut is_currency, mut is_mark) = (false, is_mark(text) && !column.has_names);
+            let (mut is_currency, mut is_mark) = (false, is_short(text) && !column.has_names);
             for hint in hints(text) {
                 let is_whole = letters(&hint.text) == letters(text);
                 match (&hint.meaning, self.judge.code) {
@@ -110,7 +113,7 @@ impl<'a> Unread<'a> {
                     // Of such hints only a code in capitals counts among names.
                     _ if column.has_names
                         && hint.text.contains(|it: char| !it.is_ascii_uppercase()) => {}
-                    _ => is_mark |= is_whole,
+                    _ => is_mark |= is_whole || is_short(&hint.text),
                 }
             }
             column.has_credits |= is_among(CREDITS, text);
@@ -205,8 +208,8 @@ impl Judge<'_> {
     }
 }
 
-/// Whether a cell has one to three letters, and nothing else but points.
-fn is_mark(text: &str) -> bool {
+/// Whether a text has one to three letters, and nothing else but points.
+fn is_short(text: &str) -> bool {
     let mut letters = text.chars().filter(|&it| it != '.');
     (1..=3).contains(&letters.clone().count()) && letters.all(char::is_alphabetic)
 }

@@ -1,0 +1,27 @@
+# W216. A sheet that said `Salary (KES)` was paid in euros
+
+**Status.** Fixed.
+
+**Found** by an independent test, by a language model, after [W161's fix](w161-a-sheet-in-dollars-paid-euros.md).
+
+**How it showed.** A further column had `Salary (KES)` in its cells, and a network in euros took the sheet. Reading the code gave more: `Salary RON` or `Salary (KSh)` in every row, and the headings `salary_kes` and `Currency (RON)`.
+
+**Cause.** [The one rule](../decisions/every-unread-cell.md) had three exceptions. A doubtful hint in a row counted only if it was the whole cell. Brackets made no hint sure, although `in` did. And the heading of a column with a role, such as `Currency`, was not judged. `KES` was also listed as an ordinary word.
+
+**Fix.** A code in capitals or a currency's name is sure in brackets, and the name after `in` too. A short doubtful hint counts towards its column's majority wherever it stands in the cell. Every heading is judged, and `KES` is a plain code.
+
+**Cost.** More innocent sheets need `--ignore-column`: one with a cell `Developer (PHP)`, or with addresses that mostly end in `Roma (RM)`.
+
+**What the form cannot tell.** Each innocent text here has a twin of the same form that names a currency, so the reader treats both alike.
+
+| Innocent | Twin | Both are |
+|---|---|---|
+| The heading `Hours (FT)` | `Wages (FT)`, in forints | Refused |
+| The title `Acme(R)` | `Wages(R)`, in rand | Refused |
+| The cell `aud@example.com` | `aud@1.62`, a rate | Refused |
+| One cell `Roma (RM)` among other text | `Salary (RM)` | Taken, with the warning that names the column |
+| The title `WAGES RON`, for Ron | `WAGES RON`, in lei | Taken |
+
+A refusal pays nothing, and names the way on. Against the last two rows stands only `--expect-total`, in which the user must type the network's currency.
+
+**Test.** `a_currency_that_is_also_a_word_refuses_the_file_among_other_words` fails without the fix.
