@@ -40,4 +40,5 @@ With none of them, seeds 310000 to 314999 all passed. On replicas of release 0.3
 
 ## What is left
 
+Without receipts, [a stamp in each request's id](../bugs/w160-a-correction-repeats-an-end-to-end-id.md#what-the-second-fix-missed) shows which line a key has paid. Release 0.3.0 left none.
 Equal lines still stay or go together, since a key only counts them.

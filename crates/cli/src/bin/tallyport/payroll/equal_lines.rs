@@ -2,7 +2,8 @@
 //!
 //! Their keys only count them, so a correction that adds one can change which is the first. A key that has paid
 //! therefore goes to the line that is most like what it paid, and the other keys go to the other lines in order.
-//! Where the receipts are lost, that is known only if the name has never had another file, since no key has then changed its line.
+//! A key's record has its holder's payers and id, and outlives the receipt. So each attempt's id is [stamped](stamp) with its
+//! end-to-end id. Where neither a receipt nor a stamp shows which line a key has paid, the others are not sent.
 //!
 //! # Invariant
 //!
@@ -11,6 +12,8 @@
 //!   provided that each has waited for the holders that it found undecided.
 
 use std::collections::{HashMap, HashSet, VecDeque};
+
+use tallyport_protocol::{Once, RequestId};
 
 use super::{
     paying::Holder,
@@ -21,6 +24,24 @@ use super::{
 const UNTOLD: &str = "The unknown lines include equal ones with different end-to-end ids. Some of those are \
     paid, and their receipts are not kept here to show which.\nNo run will send them. Pay those that \
     the statements do not show paid as a file of their own, under a new name.";
+
+/// How many of an id's last bits are its stamp. That leaves 34 random bits to the attempts at one key in one millisecond.
+const STAMP_MASK: u64 = (1 << 40) - 1;
+
+fn digest(end_to_end: &str) -> u64 {
+    Once::hash(&end_to_end) & STAMP_MASK
+}
+
+/// The digest of the end-to-end id that a key's holder was stamped with. Release 0.3.0 left these bits random.
+fn stamp_of(id: RequestId, key: u64) -> u64 {
+    (u128::from_be_bytes(id.0) as u64 ^ key) & STAMP_MASK
+}
+
+/// Makes the id of an attempt at a key show its end-to-end id.
+pub fn stamp(id: &mut RequestId, key: u64, end_to_end: &str) {
+    let change = stamp_of(*id, key) ^ digest(end_to_end);
+    id.0 = (u128::from_be_bytes(id.0) ^ u128::from(change)).to_be_bytes();
+}
 
 /// What a line must share with a key's payment: its payers, its end-to-end id, both or nothing.
 type Likeness = for<'a> fn(u64, Option<&'a str>) -> Option<(Option<u64>, Option<&'a str>)>;
@@ -54,26 +75,25 @@ pub fn pair(lines: &[&Line], paid: &[(u64, Option<&str>)]) -> Vec<Option<usize>>
 
 /// Each line's key, unless only a lost receipt could say whether it is paid. `paid` has the holders that have committed,
 /// by their keys.
-pub fn assign(plan: &Plan, paid: &HashMap<u64, Holder>, is_only_file: bool) -> Vec<Option<u64>> {
+pub fn assign(plan: &Plan, paid: &HashMap<u64, Holder>) -> Vec<Option<u64>> {
     let mut keys = Vec::from_iter(plan.lines.iter().map(|it| Some(it.key)));
     for group in &plan.groups {
         let lines = Vec::from_iter(group.iter().map(|&it| &plan.lines[it]));
+        let ids = lines.iter().map(|it| &*it.transfer.end_to_end);
+        let ids = HashMap::<_, _>::from_iter(ids.map(|it| (digest(it), it)));
         let (mut held, mut payments, mut free) = (Vec::new(), Vec::new(), Vec::new());
-        for Line { key, tag, transfer, .. } in &lines {
+        for Line { key, .. } in &lines {
             let Some(holder) = paid.get(key) else {
                 free.push(*key);
                 continue;
             };
-            let own = Some(&*transfer.end_to_end).filter(|_| is_only_file && holder.tag == *tag);
+            let stamped = ids.get(&stamp_of(holder.id, *key)).copied();
             held.push(*key);
-            payments.push((holder.tag, holder.end_to_end().or(own)));
+            payments.push((holder.tag, holder.end_to_end().or(stamped)));
         }
         group.iter().for_each(|&it| keys[it] = None);
-        let payers = HashSet::<_>::from_iter(lines.iter().map(|it| it.tag));
-        let kinds =
-            HashSet::<_>::from_iter(lines.iter().map(|it| (it.tag, &it.transfer.end_to_end)));
         let is_lost = payments.iter().any(|it| it.1.is_none());
-        if is_lost && !free.is_empty() && payers.len() < kinds.len() {
+        if is_lost && !free.is_empty() && ids.len() > 1 {
             continue;
         }
         for (place, key) in pair(&lines, &payments).into_iter().flatten().zip(held) {

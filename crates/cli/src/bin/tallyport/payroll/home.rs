@@ -1,10 +1,10 @@
 //! All that a run asks of the employer's shard, so that it can be run against a simulated one.
 
-use std::time::Duration;
+use std::{collections::BTreeMap, time::Duration};
 
 use tallyport_client::{Client, Error, OnceRecords};
 use tallyport_protocol::{
-    Action, CooperativeId, Once, OnceName, OnceTable, Receipt, RequestId, RequestKey,
+    Action, CooperativeId, OnceName, OnceTable, Receipt, Request, RequestId, RequestKey,
     SignedRequest, Transfer,
 };
 use tokio::time::{Instant, sleep};
@@ -17,7 +17,9 @@ const BACK_OFF: Duration = Duration::from_millis(50);
 /// Every answer is certified, and as of a block no older than any that the run has seen.
 pub trait Home {
     /// Makes a request with a new id.
-    fn sign(&self, transfer: Transfer, once: Once) -> Result<SignedRequest, Error>;
+    fn new_request(&self, transfer: Transfer) -> Result<Request, Error>;
+
+    fn sign(&self, request: Request) -> Result<SignedRequest, Error>;
 
     /// Sends a request, and returns its receipt or its cancellation's. There is none if it has been given
     /// up, which is safe at any time: if it does take its key, the next attempt meets it there.
@@ -39,8 +41,12 @@ pub struct Remote<'a> {
 }
 
 impl Home for Remote<'_> {
-    fn sign(&self, transfer: Transfer, once: Once) -> Result<SignedRequest, Error> {
-        self.client.sign_once(Action::Transfer(transfer), once)
+    fn new_request(&self, transfer: Transfer) -> Result<Request, Error> {
+        self.client.new_request(Action::Transfer(transfer))
+    }
+
+    fn sign(&self, request: Request) -> Result<SignedRequest, Error> {
+        self.client.sign_request(request, &BTreeMap::new())
     }
 
     async fn settle(&self, signed: SignedRequest) -> Result<Option<Receipt>, Error> {

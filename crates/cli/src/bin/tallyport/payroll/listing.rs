@@ -4,7 +4,7 @@
 //! amount and the new. And next week's file may have all of those and one more, like a correction. So the
 //! caller must say that a file is one.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::BTreeMap;
 
 use tallyport_client::OnceRecords;
 use tallyport_protocol::{OnceRecord, OnceState, RequestKey, Void};
@@ -45,14 +45,6 @@ impl Listing {
     /// Whether the name stands for this plan.
     pub fn is_of(&self, plan: &Plan) -> bool {
         self.opening.as_ref().is_some_and(|it| it.tag == plan.tag)
-    }
-
-    /// Whether it does, and nothing shows that it has stood for another. Each correction leaves its figure's key,
-    /// which has its plan's tag only if this was so.
-    pub fn is_only_of(&self, plan: &Plan) -> bool {
-        let keys = HashSet::<_>::from_iter(plan.lines.iter().map(|it| it.key));
-        let mut others = self.records.iter().filter(|it| !keys.contains(it.0));
-        self.is_of(plan) && !self.was_exact && others.all(|it| it.1.tag == plan.tag)
     }
 
     /// Whether it stands for this plan, and nothing is left to send.

@@ -199,7 +199,7 @@ impl<H: Home> Payer<'_, H> {
         });
         let mut paid: HashMap<_, _> = holders.buffer_unordered(WINDOW).try_collect().await?;
         paid.retain(|_, it| it.abort.is_none());
-        let keys = equal_lines::assign(self.plan, &paid, listing.is_only_of(self.plan));
+        let keys = equal_lines::assign(self.plan, &paid);
         for number in grouped {
             payments[number].progress = keys[number]
                 .and_then(|it| paid.remove(&it))
@@ -260,10 +260,8 @@ impl<H: Home> Payer<'_, H> {
         loop {
             let earlier = listing.opening.as_ref().map(|it| (it.holder, it.tag));
             let opening = async {
-                let tag =
-                    if listing.is_only_of(self.plan) { self.plan.tag } else { !self.plan.tag };
                 if let Some(key) = listing.unnoted_figure(self.plan)
-                    && self.take(key, tag, None).await?.is_none()
+                    && self.take(key, self.plan.tag, None).await?.is_none()
                 {
                     return Ok(None);
                 }
@@ -292,7 +290,8 @@ impl<H: Home> Payer<'_, H> {
         // A cancellation needs a body, which nothing looks at.
         let leg = Leg { account: self.plan.occasion.employer, amount: Amount(1) };
         let once = Once { line, tag, after, ..self.plan.once() };
-        let opening = self.home.sign(Transfer::redemption(leg), once)?.request.cancellation();
+        let opening =
+            self.home.new_request(Transfer::redemption(leg))?.with_once(once).cancellation();
         let id = opening.key.id;
         match self.home.settle(opening.into()).await?.and_then(|it| it.claimed_outcome()) {
             None | Some(Outcome::Void(Void::Held { .. })) => Ok(None),
@@ -358,7 +357,9 @@ impl<H: Home> Payer<'_, H> {
             }
             let (after, under) = (holder.as_ref().map(|it| it.id), round.under);
             let once = Once { line: key, tag: line.tag, after, under, ..self.plan.once() };
-            let attempt = self.home.sign(line.transfer.clone(), once)?;
+            let mut request = self.home.new_request(line.transfer.clone())?.with_once(once);
+            equal_lines::stamp(&mut request.key.id, key, &line.transfer.end_to_end);
+            let attempt = self.home.sign(request)?;
             payment.sent.push(attempt.request.key.id);
             payment.progress = Progress::Unknown;
             let Some(receipt) = timeout_at(deadline, self.home.settle(attempt)).await?? else {

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use tallyport_known_issue::known_issue;
 use tallyport_protocol::{AccountChange, AccountId, Amount, ShardId};
 use tokio::time::sleep;
 
@@ -85,6 +84,13 @@ async fn pay_half(office: &Office<'_>, file: &File) {
     assert!(office.run(&File { employer: AccountId::new(0, 8), ..funds }).await);
 }
 
+/// Runs a file or a correction as release 0.3.0 did.
+async fn run_unstamped(office: &Office<'_>, file: &File) {
+    office.world.has_random_ids.set(true);
+    assert!(office.run_bare(file, false).await.is_ok());
+    office.world.has_random_ids.set(false);
+}
+
 /// A figure does not make it another file.
 #[tokio::test(start_paused = true)]
 async fn an_unchanged_file_needs_no_receipts_to_finish_its_equal_lines() {
@@ -108,7 +114,7 @@ async fn equal_lines_that_only_a_lost_receipt_tells_apart_hold_up_no_other_line(
     let (office, mut more) = (Office::new(&world), rents(&[(1, "A"), (1, "B")]));
     more.lines.push((AccountId::new(0, 1), other, Amount(5)));
     let story = async {
-        assert!(office.run(&rents(&[(1, "A")])).await);
+        run_unstamped(&office, &rents(&[(1, "A")])).await;
         world.lose_receipts();
         for file in [correction(&more, 15), correction(&more, 15), correction(&more, 10), more] {
             let ended = office.run_bare(&file, true).await;
@@ -120,7 +126,6 @@ async fn equal_lines_that_only_a_lost_receipt_tells_apart_hold_up_no_other_line(
 }
 
 #[tokio::test(start_paused = true)]
-#[known_issue(W160)]
 async fn a_correction_that_left_no_figure_repeats_no_id_once_the_receipts_are_lost() {
     for number in 0..16 {
         let (world, [old, new]) = (World::calm(), ["A", "B"].map(|it| format!("{number}-{it}")));
@@ -135,5 +140,32 @@ async fn a_correction_that_left_no_figure_repeats_no_id_once_the_receipts_are_lo
         };
         world.during(story).await;
         assert!(paid(&world).iter().filter(|it| it.1 == old).count() == 1);
+    }
+}
+
+/// The correction may also have given the paid line another payer, and the new line the first one.
+#[tokio::test(start_paused = true)]
+async fn without_receipts_a_correction_sends_its_new_line_only_if_the_paid_one_was_stamped() {
+    for (number, (payer, is_stamped)) in
+        (0..32).zip([(1, false), (2, false), (1, true), (2, true)].into_iter().cycle())
+    {
+        let (world, [old, new]) = (World::calm(), ["A", "B"].map(|it| format!("{number}-{it}")));
+        let (office, both) = (Office::new(&world), rents(&[(payer, &old), (1, &new)]));
+        let story = async {
+            match is_stamped {
+                true => assert!(office.run(&rents(&[(1, &old)])).await),
+                false => run_unstamped(&office, &rents(&[(1, &old)])).await,
+            }
+            world.change(PAYEE, AccountChange::Freeze);
+            run_unstamped(&office, &both).await;
+            world.change(PAYEE, AccountChange::Unfreeze);
+            world.lose_receipts();
+            match office.run_bare(&both, true).await {
+                Ok(()) => assert!(is_stamped, "it has guessed"),
+                Err(stop) => assert!(!is_stamped && matches!(stop, Stop::Obstacle("too_old", _))),
+            }
+        };
+        world.during(story).await;
+        assert_eq!(paid(&world), [(1, old), (1, new)][..1 + usize::from(is_stamped)]);
     }
 }

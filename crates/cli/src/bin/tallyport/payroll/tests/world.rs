@@ -6,7 +6,7 @@
 //! And both shards may be resumed from a backup.
 
 use std::{
-    cell::RefCell,
+    cell::{Cell, RefCell},
     collections::{BTreeMap, BTreeSet},
     pin::pin,
     sync::Arc,
@@ -19,9 +19,9 @@ use tallyport_client::{Error, OnceRecords};
 use tallyport_ledger::{Admission, Ledger};
 use tallyport_protocol::{
     AccountChange, AccountId, Action, Amount, Certificate, Certified, CooperativeId, DecisionProof,
-    Digest, Entry, Finality, Frame, Inputs, Item, Keyring, Manifest, Network, Once, OnceName,
-    OnceTable, Opening, Outcome, Receipt, Request, RequestId, RequestKey, Rules, ShardId,
-    ShardProof, Side, Signature, SignedRequest, Transfer, Verified,
+    Digest, Entry, Finality, Frame, Inputs, Item, Keyring, Manifest, Network, OnceName, OnceTable,
+    Opening, Outcome, Receipt, Request, RequestId, RequestKey, Rules, ShardId, ShardProof, Side,
+    Signature, SignedRequest, Transfer, Verified,
 };
 use tokio::{
     sync::watch,
@@ -46,6 +46,8 @@ pub struct World {
     pub has_lapses: bool,
     /// Whether a client may cancel what it has sent, as under overload. Either can then be first.
     pub has_cancellations: bool,
+    /// Whether attempts have no stamps, as those of release 0.3.0 had none.
+    pub has_random_ids: Cell<bool>,
     /// How long the transfers of some payers take to reach a block.
     pub delays: RefCell<BTreeMap<AccountId, Duration>>,
     /// The ids whose receipts no run can get, as on a successor network.
@@ -135,6 +137,7 @@ impl World {
             began,
             has_lapses: false,
             has_cancellations: false,
+            has_random_ids: Cell::default(),
             delays: RefCell::default(),
             lost: RefCell::default(),
             state,
@@ -527,11 +530,16 @@ impl<'a> Link<'a> {
 }
 
 impl Home for Link<'_> {
-    fn sign(&self, transfer: Transfer, once: Once) -> Result<SignedRequest, Error> {
+    fn new_request(&self, transfer: Transfer) -> Result<Request, Error> {
         let now_ms = self.now_ms();
         let id = RequestId::new(now_ms, &mut self.world.state.borrow_mut().rng);
-        let action = Action::Transfer(transfer);
-        let request = Request::new(self.cooperative, id, 60_000, action).with_once(once);
+        Ok(Request::new(self.cooperative, id, 60_000, Action::Transfer(transfer)))
+    }
+
+    fn sign(&self, mut request: Request) -> Result<SignedRequest, Error> {
+        if self.world.has_random_ids.get() {
+            request.key.id = RequestId::new(self.now_ms(), &mut self.world.state.borrow_mut().rng);
+        }
         request.check(&self.world.network)?;
         Ok(self.world.sign(request))
     }
