@@ -1,6 +1,6 @@
 # W104. `lookup` denied a paid payroll whose key was old
 
-**Status.** Open in one case. `lookup` exits 3 for any undecided key from before format 3. Gateways and the console [find a payroll that only 0.2.0 ran](../decisions/what-a-payroll-cannot-know.md) if it paid within 1,024 entries of its key's time, and otherwise still deny that key.
+**Status.** Fixed. `lookup` exits 3 for any undecided key from before format 3. Gateways and the console deny such a key only if they have read every entry since its time.
 
 **Found by** an independent test, by a language model, from what [W56's fix](w56-lookup-denies-a-payroll.md) had left. A payroll was first run when its cooperative had made 300,000 requests since its key's time. It paid.
 On another machine a `lookup` of the key exited 1, "never applied, and never will. Make a new one". See [the script](../scripts/leads/lookup-denies-a-payrolls-old-key.sh).
@@ -22,10 +22,18 @@ A payroll that only 0.2.0 has run has neither a placeholder nor a note, until it
 
 An independent test, by a language model, read the additions to this fix and ran its script again. It found no fault, and tried no new case.
 
-## What gateways cannot tell
+## A payroll that only 0.2.0 ran
 
-A gateway that is asked for the `--key` of a payroll which only 0.2.0 ran, after home had forgotten that key's time, still says that no request had that id. That is true of the id, and misleads about the payroll. Two cures are left, and we took neither.
+It left nothing under its key, but its entries' ids have the key's hash. Gateways and the console [first searched 1,024 entries](../decisions/what-a-payroll-cannot-know.md) from the key's time, and denied the key if it was not there. That took a search which had given up for a proof.
 
-- **Doubt every undecided id from before format 3,** as `lookup` does. No gateway of a network in format 2 could then certify any absence, and none ever could for those ids. Programs that settle their outbox by that answer would stop.
-  A gateway has never run a payroll, and its API does not offer to answer for one.
-- **Search the statement for the payroll's name.** Home forgets an id only after 262,144 later ones, so each such lookup would read at least that many entries, and none would be answered in time.
+**Fix.** They call the key unused only after reading all of the cooperative's entries from ten minutes before its time. If those are over 1,048,576, which a bisection shows, or some are pruned, they answer 404, which is not final, and give no certificate of absence.
+
+| Option | Verdict |
+|---|---|
+| Doubt every undecided id from before format 3, as `lookup` does | The least code, but no gateway of a network in format 2 could certify any absence by a lookup |
+| Stop at the switch to format 3 | A debit that was held then is applied later, and nothing says when |
+| **Read everything, or claim nothing** | Chosen. We had held that no such search could end in time, without measuring it. A payroll reads 65,536 entries in about 0.15 s, which suggests 2.4 s at the bound. That was not measured |
+
+**Cost.** Only lookups of undecided ids from before a network's switch to format 3 pay anything. Each may read up to the bound, and answers 503 if its deadline comes first. Beyond the bound it answers 404 for good. Sending the request under that key still ends as `too_late`, so a program can settle its outbox that way.
+
+**Test.** `old_payrolls::nor_if_that_payroll_was_run_long_after_its_key_was_made` was marked, and passes unchanged. It also checks that an unused key still gets its certificate. No test reaches the bound, a prune or the console.

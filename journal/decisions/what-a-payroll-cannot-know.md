@@ -43,4 +43,4 @@ After a move the run now reads the first shard's entries by number, so it finds 
 ## A gateway denies the key of a payroll that only 0.2.0 ran
 
 [W104](../bugs/w104-a-payrolls-forgotten-key.md) had rejected a search, since home forgets an id only after 262,144 later ones. But the search need not cover those: a key is usually made just before its payroll runs.
-A lookup that is about to deny an id from format 2 now reads the 1,024 entries from that id's time on. That costs a bisection and one page. A payroll that ran later than that is still denied, and has a marked test. No money moves by that answer, and the payroll's own rerun is refused.
+A lookup that was about to deny an id from format 2 therefore read the 1,024 entries from that id's time on. A payroll that ran later than that was still denied, so [the search is now whole, or proves nothing](../bugs/w104-a-payrolls-forgotten-key.md#a-payroll-that-only-020-ran).

@@ -4,7 +4,7 @@
 use std::{ffi::OsStr, ops::RangeInclusive, os::unix::ffi::OsStrExt};
 
 use futures::{StreamExt, TryStreamExt, future::ready, stream};
-use tallyport_protocol::{Domain, Entry, RequestId, RequestKey};
+use tallyport_protocol::{CooperativeId, Domain, Entry, RequestId, RequestKey};
 
 use crate::{Client, Error, Selection};
 
@@ -18,8 +18,10 @@ const VARIANT: u128 = 0b10 << 62;
 /// A payroll's runs are looked for from this long before its key's time, which allows for clocks.
 const KEY_MARGIN_MS: u64 = 600_000;
 
-/// A payroll that left no note is looked for among so many entries from its key's time on.
-const KEY_ENTRIES: usize = 1_024;
+/// The most entries that are read to show that no payroll had a key. With more, that stays unknown.
+const KEY_ENTRIES: u64 = 1 << 20;
+
+const PAGE_ENTRIES: usize = 16_384;
 
 /// How many notes are looked up at once.
 const LOOKUPS: usize = 64;
@@ -69,9 +71,9 @@ impl Client {
         Ok(self.dates_of_runs(key).await?.is_some())
     }
 
-    /// Whether a payroll is known to have been run under an id that home [never decided](Error::NeverDecided).
-    pub async fn is_payrolls_key(&self, key: RequestKey) -> Result<bool, Error> {
-        let Some(dates_ms) = self.dates_of_runs(key).await? else { return Ok(false) };
+    /// Whether the ledger proves that no payroll has paid under an id that home [never decided](Error::NeverDecided).
+    pub async fn is_no_payrolls_key(&self, key: RequestKey) -> Result<bool, Error> {
+        let Some(dates_ms) = self.dates_of_runs(key).await? else { return Ok(true) };
         let name = Name::of(key.id.to_string().as_ref());
         let has_note = |period| async move {
             match self.find(RequestKey { id: name.note(period, ON_ROLL), ..key }).await {
@@ -81,14 +83,40 @@ impl Client {
         };
         let notes = stream::iter(periods(*dates_ms.start(), *dates_ms.end())).map(has_note);
         if notes.buffer_unordered(LOOKUPS).try_any(ready).await? {
-            return Ok(true);
+            return Ok(false);
         }
-        // Release 0.2.0 left no note, but most payrolls were run as soon as their keys were made.
-        let since = Selection { dates_ms: key.id.time_ms()..u64::MAX, ..Selection::default() };
+        // Release 0.2.0 left no note.
+        match self.has_no_entry_of(name, key.submitter, *dates_ms.start()).await {
+            Err(Error::TooOld { .. }) => Ok(false),
+            searched => searched,
+        }
+    }
+
+    /// Whether it has read all of a cooperative's entries since a date, and none is that payroll's.
+    async fn has_no_entry_of(
+        &self,
+        name: Name,
+        cooperative: CooperativeId,
+        since_ms: u64,
+    ) -> Result<bool, Error> {
+        let (statements, dates_ms) = (self.statements(cooperative, ())?, since_ms..u64::MAX);
+        let stretches = statements.stretches(0, &dates_ms).await?;
+        if stretches.iter().map(|it| it.end - it.start).sum::<u64>() > KEY_ENTRIES {
+            return Ok(false);
+        }
         let is_its = |it: &Entry| it.key.id.era().is_some() && Name::in_id(it.key.id) == name;
-        let statements = self.statements(key.submitter, ())?;
-        let (page, _) = statements.page_of_kept(&since, KEY_ENTRIES).await?;
-        Ok(page.entries.iter().any(is_its))
+        for stretch in stretches {
+            let (after, until) = (stretch.start, stretch.end);
+            let mut left = Selection { after, until, ..Selection::default() };
+            while left.after < until {
+                let page = statements.page(&left, PAGE_ENTRIES).await?;
+                if page.entries.iter().any(is_its) {
+                    return Ok(false);
+                }
+                left.advance(&page);
+            }
+        }
+        Ok(true)
     }
 
     /// The dates in which a payroll can have been run under a key, if there are any.

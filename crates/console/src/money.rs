@@ -168,11 +168,12 @@ pub async fn follow(
     }
     let is_of_payroll = match &found {
         Ok(Some(found)) => found.request().is_placeholder(),
-        Err(Error::NeverDecided(_)) => in_time(client.is_payrolls_key(key)).await?,
+        Err(Error::NeverDecided(_)) => !in_time(client.is_no_payrolls_key(key)).await?,
         _ => false,
     };
     if is_of_payroll {
-        let why = "this is a payroll's key, or another cooperative's id: follow a transfer's name";
+        let why =
+            "this may be a payroll's key, or another cooperative's id: follow a transfer's name";
         return Err(not_found(why));
     }
     let found = found?.ok_or_else(|| {

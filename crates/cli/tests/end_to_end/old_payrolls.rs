@@ -4,7 +4,6 @@ use std::{collections::BTreeMap, fs, sync::Arc};
 
 use tallyport::folder::NetworkFolder;
 use tallyport_client::{Client, Config, payrolls::Name, unix_ms};
-use tallyport_known_issue::known_issue;
 use tallyport_protocol::{
     AccountId, Action, Amount, Era, Network, Outcome, Purpose, Request, Transfer,
 };
@@ -190,7 +189,6 @@ fn no_gateway_denies_the_key_of_a_payroll_that_left_no_note() {
 }
 
 #[test]
-#[known_issue(W104)]
 fn nor_if_that_payroll_was_run_long_after_its_key_was_made() {
     assert_a_gateway_denies_no_paid_key(1_024);
 }

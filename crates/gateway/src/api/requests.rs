@@ -239,7 +239,7 @@ async fn find(
         }
         Err(Refusal::NeverDecided(_)) => {
             let key = RequestKey { submitter: gateway.dispatcher.cooperative, id };
-            if in_time(gateway, deadline, |_| gateway.client().is_payrolls_key(key))
+            if !in_time(gateway, deadline, |_| gateway.client().is_no_payrolls_key(key))
                 .await
                 .map_err(unanswered)?
             {
