@@ -42,3 +42,11 @@ A random id of 0.3.0 passes for a given line's stamp once in 2^40. Two attempts 
 
 **Tests.** `a_correction_that_left_no_figure_repeats_no_id_once_the_receipts_are_lost` and `without_receipts_a_correction_sends_its_new_line_only_if_the_paid_one_was_stamped` failed before this.
 `equal_lines_that_only_a_lost_receipt_tells_apart_hold_up_no_other_line` now pays its first line without a stamp, since a stamped one is no longer in doubt.
+
+On real processes, six payrolls each paid one line, were corrected with an equal line that was declined, and were finished on a successor network.
+
+| Begun by | Finished by | Result |
+|---|---|---|
+| Release 0.3.0 | The code before this fix | All exited 0, and three sent the paid line's id again |
+| Release 0.3.0 | The fix | All exited 3 as `too_old`, and sent nothing |
+| The fix | The fix | All exited 0, and sent the unpaid line's id |
