@@ -1,6 +1,6 @@
 # W201. The notice of a reservation that was still open could be pruned
 
-**Status.** Fixed, where the prune's store has the payer's shard.
+**Status.** Fixed.
 
 **Found by** reading. [The steady clock's entry](../decisions/the-steady-clock.md#what-is-left) listed it as left.
 
@@ -12,7 +12,19 @@
 
 **Cost.** One pass over the open reservations.
 
-**What is left.** An operator who prunes only the payee's shard cannot see the payer's reservations. The payee's shard keeps no record of one, and nothing in it shows the other shard's outages.
-The notice then goes 37 days or more after a reservation of at most 30, so only the extension is lost, and the reservation expires. Ending it by the date instead would take the same days away, and let wrong clocks end it early.
+**That fix was incomplete.** An operator who pruned only the payee's shard could not see the payer's reservations, and neither could one whose store had only an old state of the payer's shard.
+The payee's state keeps no record of a reservation. But its history does: it gets a notice of each one's end.
 
-**Test.** `archive::reserved::the_notice_of_a_reservation_that_outages_have_prolonged_is_not_pruned`.
+| Option | Against |
+|---|---|
+| Refuse without every shard's state | An operator whose store has only its own shards could never prune |
+| Ask the payer's replicas | A new question, which tells any operator of other cooperatives' business |
+| Keep a longer margin | Outages have no limit |
+| **Keep a notice until a later state of the payer's shard, or the notice of its end, shows that it has ended** | It reads segments |
+
+**Second fix.** The last of those, in `archive/reserved.rs`. The command names the reservation that holds it back.
+
+**Its cost.** A prune that lacks a payer's state reads and proves the segments with notices that it is about to delete, and later ones until it has seen those reservations end. It refuses if one of them is corrupt. A prune that has every shard's state reads none.
+If a cooperative moved away while its reservation was open, the end is in another shard's history. Its former shard then keeps its history from there on, until it is pruned together with the payer's shard.
+
+**Tests.** `archive::reserved`: one shard, the payee's shard alone, an old state of the payer's, and an end that lets the prune go on.

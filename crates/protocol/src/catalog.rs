@@ -250,6 +250,11 @@ impl Summary {
         find(&self.entries, series.into()).cloned().unwrap_or_default()
     }
 
+    /// Whether these segments have any notice.
+    pub fn has_notices(&self) -> bool {
+        self.entries.iter().any(|(series, _)| series.has_notices())
+    }
+
     /// How many entries these segments have in all.
     pub fn entry_count(&self) -> u64 {
         self.entries.iter().map(|(_, numbers)| numbers.end - numbers.start).sum()

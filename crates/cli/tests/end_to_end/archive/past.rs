@@ -89,6 +89,13 @@ impl Past {
         assert_eq!(self.execute(time_ms, [action]).1, 0);
     }
 
+    /// Adds a block that takes all that another shard has sent.
+    pub fn receive(&mut self, time_ms: u64, from: &Self) {
+        let certificate = &from.certified.as_ref().unwrap().certificate;
+        let slice = from.ledger.slice(self.archive.shard(), u32::MAX, certificate);
+        self.finalize(time_ms, Inputs { deliveries: vec![slice.delivery], ..Inputs::default() });
+    }
+
     /// Returns the block's requests, and how many decisions it has.
     fn execute(
         &mut self,
@@ -102,6 +109,11 @@ impl Past {
             Frame::sign(self.folder.network(), key, None, start_by_ms, [signed.clone()])
         });
         let inputs = Inputs { frames: frames.collect(), ..Inputs::default() };
+        (requests, self.finalize(time_ms, inputs))
+    }
+
+    /// Returns how many decisions the block has.
+    fn finalize(&mut self, time_ms: u64, inputs: Inputs) -> usize {
         let view = self.ledger.header().view + 1;
         let draft =
             self.ledger.settled().execute(view, time_ms, Verified::vouched_by_quorum(&inputs));
@@ -123,7 +135,7 @@ impl Past {
             write(self.segment_path(filing.segment), segment.bytes());
             self.blocks.push(Vec::new());
         }
-        (requests, decided)
+        decided
     }
 
     /// Archives the state, and returns the snapshot's file.

@@ -8,6 +8,7 @@ mod extent;
 pub mod holding;
 mod prune;
 mod rebuild;
+mod reserved;
 pub mod resume;
 mod rows;
 mod source;

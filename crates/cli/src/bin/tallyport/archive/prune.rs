@@ -7,7 +7,7 @@
 //! 2. The history after them **shows** that much time passing, and one [leap](LEAPS) more. Only small
 //!    steps from one date to the next count, so neither a clock that goes wrong nor one that is put
 //!    right makes anything older. A long idle spell looks the same, and does not count either.
-//! 3. They are older than every reservation that is open on any of the shards, since its answer needs its notice.
+//! 3. They are older than every reservation that [may be open](super::reserved).
 //!
 //! A retention under [`LEAST_DAYS`] counts as that many.
 //!
@@ -28,11 +28,15 @@ use serde_json::json;
 use tallyport::folder::news;
 use tallyport_archive::{Archive, ArchiveError, StoreFailure, history::prune_unended};
 use tallyport_ledger::Ledger;
-use tallyport_protocol::{MAX_RESERVATION_S, RETURN_WINDOW_DAYS, ShardId, catalog::Summary};
+use tallyport_protocol::{
+    MAX_RESERVATION_S, RETURN_WINDOW_DAYS, RequestKey, ShardId,
+    catalog::{Catalog, Summary},
+};
 use tokio::time::{Instant, sleep};
 
 use super::{
     date,
+    reserved::Payers,
     source::{self, Source, named},
     walk,
 };
@@ -52,9 +56,6 @@ const LEAST_DAYS: u32 = 37;
 const _: () = assert!(
     LEAST_DAYS as usize > RETURN_WINDOW_DAYS + 1 && LEAST_DAYS * 86_400 > MAX_RESERVATION_S
 );
-
-/// A reservation's notice is taken to be dated no further before its id, whichever shard has it.
-const NOTICE_LEAD_MS: u64 = 86_400_000;
 
 const DELETIONS_AT_ONCE: usize = 16;
 
@@ -84,6 +85,9 @@ struct Cut {
     latest_ms: Option<u64>,
     /// How many of the segments before it are still there.
     segments: u64,
+    /// A reservation that keeps older ones, since nothing that was read shows its end.
+    #[serde(skip)]
+    in_doubt: Option<RequestKey>,
 }
 
 pub async fn run(Args { yes, network_ended, source }: Args) -> Result<Answer> {
@@ -96,24 +100,23 @@ pub async fn run(Args { yes, network_ended, source }: Args) -> Result<Answer> {
     let retention_days = || source.session.network().rules().retention_days;
     let days = retention_days();
     let now_ms = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64;
-    let (mut aged, mut reserved_ms) = (Vec::new(), u64::MAX);
+    let (mut aged, mut payers) = (Vec::new(), Payers::default());
     for archive in &source.archives {
         let Some(ledger) = source.anchor(archive).await?.0 else {
             return Ok(Answer::error(Verdict::Unknown, source.without_anchor(archive.shard())));
         };
-        reserved_ms = reserved_ms.min(ledger.oldest_reservation_ms().unwrap_or(u64::MAX));
+        payers.learn(&ledger);
         match Cut::aged(archive, &ledger, now_ms).await {
-            Ok(ends) => aged.push(ends),
-            Err(ArchiveError::Store(failure)) => return Err(failure.into()),
-            Err(flaw) => {
-                let why = format!("shard {}: {flaw}, so nothing was deleted", archive.shard());
-                return Ok(Answer::error(Verdict::Negative, why));
-            }
+            Ok(ends) => aged.push((ledger.catalog().clone(), ends)),
+            Err(flaw) => return refuse(archive, flaw),
         }
     }
     let mut cuts = Vec::new();
-    for (archive, ends) in source.archives.iter().zip(aged) {
-        cuts.push(Cut::before(archive, &ends, reserved_ms).await?);
+    for (archive, (catalog, ends)) in source.archives.iter().zip(aged) {
+        match Cut::before_reservations(archive, &catalog, ends, &payers).await {
+            Ok(cut) => cuts.push(cut),
+            Err(flaw) => return refuse(archive, flaw),
+        }
     }
     if yes && let Some(refusal) = unheard().await {
         return Ok(refusal);
@@ -127,7 +130,16 @@ pub async fn run(Args { yes, network_ended, source }: Args) -> Result<Answer> {
             cut.make(archive).await?;
         }
     }
-    Ok(source.qualify(answer(&cuts, yes, days)))
+    let doubts = cuts.iter().filter_map(Cut::doubt);
+    Ok(source.qualify(doubts.fold(answer(&cuts, yes, days), Answer::paragraph)))
+}
+
+fn refuse(archive: &Archive, flaw: ArchiveError) -> Result<Answer> {
+    if let ArchiveError::Store(failure) = flaw {
+        return Err(failure.into());
+    }
+    let why = format!("shard {}: {flaw}, so nothing was deleted", archive.shard());
+    Ok(Answer::error(Verdict::Negative, why))
 }
 
 /// Learns every amendment that is in force, or says why that cannot be known.
@@ -201,18 +213,41 @@ impl Cut {
         Ok(aged)
     }
 
-    /// Cuts those of them that are from before a reservation with this date in its id.
-    async fn before(
+    /// Cuts those of them that are from before every reservation that may be open.
+    async fn before_reservations(
         archive: &Archive,
-        aged: &[(u64, u64)],
-        reserved_ms: u64,
-    ) -> Result<Self, StoreFailure> {
-        let cut = aged.iter().take_while(|it| it.1.saturating_add(NOTICE_LEAD_MS) < reserved_ms);
-        let keep_from = cut.clone().last().map_or(0, |it| it.0);
-        let latest_ms = cut.map(|it| it.1).max();
+        catalog: &Catalog,
+        mut aged: Vec<(u64, u64)>,
+        payers: &Payers,
+    ) -> Result<Self, ArchiveError> {
+        aged.truncate(aged.iter().take_while(|it| payers.is_before_all(it.1)).count());
+        let mut in_doubt = None;
+        if let Some((&(end, _), latest_ms)) = aged.last().zip(aged.iter().map(|it| it.1).max())
+            && !payers.covers_all(archive.network(), latest_ms)
+            && let Some((segment, key)) = payers.first_in_doubt(archive, catalog, end).await?
+        {
+            aged.retain(|it| it.0 <= segment);
+            in_doubt = Some(key);
+        }
+        let keep_from = aged.last().map_or(0, |it| it.0);
+        let latest_ms = aged.iter().map(|it| it.1).max();
         let present = archive.list().await?;
         let segments = present.iter().map(|run| run.end.min(keep_from).saturating_sub(run.start));
-        Ok(Self { shard: archive.shard(), keep_from, latest_ms, segments: segments.sum() })
+        Ok(Self {
+            shard: archive.shard(),
+            keep_from,
+            latest_ms,
+            segments: segments.sum(),
+            in_doubt,
+        })
+    }
+
+    fn doubt(&self) -> Option<String> {
+        let (shard, RequestKey { submitter, id }) = (self.shard, self.in_doubt?);
+        Some(format!(
+            "Shard {shard} keeps older segments, because reservation {id} of cooperative {submitter} \
+             may be open. To rule that out, prune it together with that cooperative's shard."
+        ))
     }
 
     /// It may be stopped at any point, and run again.
@@ -233,7 +268,8 @@ fn answer(cuts: &[Cut], is_made: bool, retention_days: u32) -> Answer {
     let segments = match cuts.iter().map(|cut| cut.segments as usize).sum() {
         0 => {
             let word = keyword(Verdict::Success, "Kept");
-            let text = format!("{word}  No segment is shown to be over {retention} old.");
+            let text =
+                format!("{word}  No segment is shown to be over {retention} old and out of use.");
             return Answer::new(Verdict::Success, text, json);
         }
         segments => format!("{} over {retention} old", count(segments, "segment")),
