@@ -7,19 +7,19 @@
 //! |---|---|
 //! | A payment is booked neither before its shard or its cooperative began, nor in a final period | `beginnings.rs` |
 //! | Only undecided transfers make a refusal transient, for funds and caps alike | `commit/declines.rs` |
-//! | A jump of the date takes no time from a reservation | `timers.rs` |
+//! | A jump of the date takes no time from a reservation | `stopwatches.rs` |
 //! | Notices that are put off keep no reservation's money held | `commit/reservations.rs` |
 //! | A move begins only once the transfers that the last one held back have had time to start | `moving/pause.rs` |
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 
-use crate::{beginnings::Beginnings, books::Books, format_3::InFormat, timers::Unevenness};
+use crate::{beginnings::Beginnings, books::Books, format_3::InFormat, stopwatches::Stopwatches};
 
 /// What format 4 adds to a shard's books.
 #[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Format4 {
     pub beginnings: Beginnings,
-    pub unevenness: Unevenness,
+    pub stopwatches: Stopwatches,
     /// The elapsed time before which the shard begins no move, since another has just ended.
     pub rested_ms: u64,
 }

@@ -30,6 +30,7 @@ mod once_keys;
 mod records;
 mod roster;
 mod snapshot;
+mod stopwatches;
 mod stream;
 mod timers;
 

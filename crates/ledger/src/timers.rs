@@ -10,17 +10,14 @@
 //!
 //! That sum leaps with a date that is ahead, and nothing in a shard tells such a date from an outage. So whatever cannot
 //! be undone goes by a second sum, the [`SteadyClock`], in which no step counts for more than 10 s.
-//! From format 4 on, a jump that is taken back [counts for nothing](Unevenness).
+//! From format 4 on, a jump of any size [counts for nothing](crate::stopwatches).
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{FAULTS, Frame, Header, REPLICAS, Rules};
 
 /// A longer step between two blocks is an outage, or a change of the clocks: a shard with a quorum
 /// answers within this.
-const OUTAGE_MS: u64 = 10_000;
-
-/// The most that the steady clock makes up for one fall. A longer fall that reaches back to no leap is taken to undo no jumps, and adds nothing.
-const MOST_OWED_MS: u64 = 60_000;
+pub(crate) const OUTAGE_MS: u64 = 10_000;
 
 /// No deadline in the rules is longer, so no step need count for more.
 const LONGEST_STEP_MS: u64 = u32::MAX as u64;
@@ -72,11 +69,19 @@ impl SteadyClock {
         elapsed_ms >= OUTAGE_MS / 2
     }
 
-    /// Moves on by one block, which `timers` have counted and witnessed.
-    pub fn step(&mut self, step_ms: u64, leader: u8, timers: &Timers) {
+    pub fn advance(&mut self, step_ms: u64) {
         self.now_ms += step_ms;
-        let ahead_ms = timers.elapsed_ms - timers.claimed_ms;
-        self.claims.note(leader, self.now_ms.saturating_sub(ahead_ms));
+    }
+
+    /// Notes what a block's leader makes the time.
+    pub fn claim(&mut self, leader: u8, claimed_ms: u64) {
+        self.claims.note(leader, claimed_ms);
+    }
+
+    /// Moves on by one block of format 3, which `timers` have counted and witnessed.
+    pub fn step(&mut self, elapsed_ms: u64, leader: u8, timers: &Timers) {
+        self.advance(Self::step_ms(elapsed_ms));
+        self.claim(leader, self.now_ms.saturating_sub(timers.ahead_ms()));
     }
 
     /// The time from which a deadline is set.
@@ -87,47 +92,6 @@ impl SteadyClock {
     /// A time that a correct leader has seen come. A deadline has passed once this has reached it.
     pub fn witnessed_ms(&self) -> u64 {
         self.claims.witnessed_ms()
-    }
-}
-
-/// What the steady clock remembers of the date's jumps, so that they add up to nothing.
-#[derive(Clone, Copy, Default, BorshSerialize, BorshDeserializeBounded)]
-pub(crate) struct Unevenness {
-    /// Whether the last step was forward, by more than [`OUTAGE_MS`].
-    was_long: bool,
-    /// What was left uncounted of the latest such step, and has not been taken back.
-    leap_ms: u64,
-    /// The date that it reached. A fall to a later date takes back something else.
-    leapt_to_ms: u64,
-    /// What the date has yet to make up of its falls, since the jumps that they took back may have been counted.
-    owed_ms: u64,
-}
-
-impl Unevenness {
-    /// What a block adds to the steady clock. A long step counts only after another, as when all of a shard's blocks are that far apart.
-    pub fn step_ms(&mut self, parent_ms: u64, date_ms: u64) -> u64 {
-        let distance_ms = date_ms.abs_diff(parent_ms);
-        let is_long = date_ms > parent_ms && distance_ms > OUTAGE_MS && parent_ms > 0;
-        let was_long = std::mem::replace(&mut self.was_long, is_long);
-        if date_ms < parent_ms {
-            let undoes_leap = distance_ms > OUTAGE_MS && date_ms < self.leapt_to_ms;
-            let uncounted_ms = if undoes_leap { self.leap_ms.min(distance_ms) } else { 0 };
-            self.leap_ms -= uncounted_ms;
-            let rest_ms = distance_ms - uncounted_ms;
-            if undoes_leap || rest_ms <= MOST_OWED_MS {
-                self.owed_ms = self.owed_ms.saturating_add(rest_ms.min(MOST_OWED_MS));
-            }
-            return 0;
-        }
-        let repaid_ms = self.owed_ms.min(distance_ms);
-        self.owed_ms -= repaid_ms;
-        let gained_ms = distance_ms - repaid_ms;
-        if distance_ms <= OUTAGE_MS {
-            return gained_ms;
-        }
-        let counted_ms = if was_long && is_long { gained_ms.min(OUTAGE_MS) } else { 0 };
-        (self.leap_ms, self.leapt_to_ms) = (gained_ms - counted_ms, date_ms);
-        counted_ms
     }
 }
 
@@ -164,6 +128,11 @@ impl Timers {
     /// The elapsed time, by the word of this block's leader, unless a later one has been witnessed.
     pub fn claimed_ms(&self) -> u64 {
         self.claimed_ms.max(self.witnessed_ms())
+    }
+
+    /// How far this block's leader finds its date ahead.
+    pub fn ahead_ms(&self) -> u64 {
+        self.elapsed_ms - self.claimed_ms
     }
 
     /// An elapsed time that a correct leader has seen come. It is usually two blocks old.

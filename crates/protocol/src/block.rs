@@ -1,8 +1,8 @@
 //! Blocks, and the gate that their inputs pass on the way to the state machine.
 
-use std::{borrow::Cow, ops::Deref};
+use std::{borrow::Cow, io, ops::Deref};
 
-use borsh::{BorshDeserializeBounded, BorshSerialize};
+use borsh::{BorshDeserializeBounded, BorshSerialize, Budget};
 use rand::CryptoRng;
 
 use crate::{
@@ -17,7 +17,7 @@ const INPUTS: Domain = Domain::new("tallyport inputs");
 pub type Nonce = [u8; 16];
 
 /// What a block gives the state machine.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, BorshSerialize, BorshDeserializeBounded)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Inputs {
     /// What the block changes of the network, as it ends.
     pub amendment: Option<Box<Step>>,
@@ -39,6 +39,48 @@ pub struct Inputs {
     /// What blinds the block's trees. Any will do: a liar that chooses a poor one could as well tell
     /// all that it hides.
     pub salt: Salt,
+    /// From format 4, a reading of its leader's monotonic clock, which tells a jump of the date from time
+    /// that has passed. Any figure will do, or none, since no deadline goes by fewer than f + 1 leaders.
+    pub stopwatch_ms: Option<u64>,
+}
+
+/// The first byte says which of the two options follow. So inputs without a reading have the bytes of format 2.
+impl BorshSerialize for Inputs {
+    fn serialize<W: io::Write>(&self, out: &mut W) -> io::Result<()> {
+        let Self { amendment, deliveries, frames, previews, nonces, stopwatch_ms, .. } = self;
+        (u8::from(amendment.is_some()) | u8::from(stopwatch_ms.is_some()) << 1).serialize(out)?;
+        amendment.iter().try_for_each(|it| it.serialize(out))?;
+        (deliveries, frames, previews, nonces).serialize(out)?;
+        (self.ahead_ms, self.stale_view, self.salt).serialize(out)?;
+        stopwatch_ms.iter().try_for_each(|it| it.serialize(out))
+    }
+}
+
+impl BorshDeserializeBounded for Inputs {
+    fn deserialize_bounded_alloc<R: io::Read>(
+        reader: &mut R,
+        budget: &mut Budget,
+    ) -> io::Result<Self> {
+        let flags @ 0..4 = u8::deserialize_bounded_alloc(reader, budget)? else {
+            return Err(io::Error::new(io::ErrorKind::InvalidData, "inputs have unknown parts"));
+        };
+        let amendment = (flags & 1 != 0).then(|| Box::deserialize_bounded_alloc(reader, budget));
+        let amendment = amendment.transpose()?;
+        let (deliveries, frames, previews, nonces, ahead_ms, stale_view, salt) =
+            BorshDeserializeBounded::deserialize_bounded_alloc(reader, budget)?;
+        let stopwatch_ms = (flags & 2 != 0).then(|| u64::deserialize_bounded_alloc(reader, budget));
+        Ok(Self {
+            amendment,
+            deliveries,
+            frames,
+            previews,
+            nonces,
+            ahead_ms,
+            stale_view,
+            salt,
+            stopwatch_ms: stopwatch_ms.transpose()?,
+        })
+    }
 }
 
 /// A block as it is kept. The proofs of its deliveries travel with the proposal and are then
@@ -61,6 +103,8 @@ pub enum InvalidInputs {
     Deliveries,
     #[error("a delivery has too few true tags, and came without its certificate")]
     Unproved,
+    #[error("it has a stopwatch's reading before format 4")]
+    Stopwatch,
     #[error(transparent)]
     Malformed(#[from] Malformed),
     #[error(transparent)]
@@ -208,6 +252,9 @@ impl Inputs {
             || nonces.len() > REPLICAS
         {
             return Err(InvalidInputs::TooLarge);
+        }
+        if self.stopwatch_ms.is_some() && !network.has_format_4() {
+            return Err(InvalidInputs::Stopwatch);
         }
         previews.iter().try_for_each(|it| it.request.check_format(network))?;
         if proofs.len() != deliveries.len()

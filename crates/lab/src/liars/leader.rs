@@ -190,8 +190,12 @@ impl Liar {
             }
             Lie::TimeForward => {
                 plan.time_ms += u64::from(self.network.timing().clock_tolerance_ms);
+                plan.inputs.stopwatch_ms = plan.inputs.stopwatch_ms.map(|it| it.saturating_mul(9));
             }
-            Lie::TimeBack => plan.time_ms = 0,
+            Lie::TimeBack => {
+                (plan.time_ms, plan.inputs.stopwatch_ms) =
+                    (0, plan.inputs.stopwatch_ms.and(Some(0)));
+            }
             Lie::HideAmendments => return plan.inputs.amendment.take().is_some(),
             Lie::Revive => return self.revive(&mut plan.inputs),
             _ => {}

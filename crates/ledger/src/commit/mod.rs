@@ -102,7 +102,6 @@ use crate::{
     entries::Daybook,
     ids,
     stream::{Stream, light_load},
-    timers::SteadyClock,
 };
 
 /// The most returns and reservations of a cooperative whose limits no council has stated.
@@ -160,11 +159,14 @@ impl<'a> Execution<'a> {
         }
         self.books.timers.witness(leader, inputs.ahead_ms, self.now_ms != parent_ms);
         if self.network.has_format_3() {
-            let steady_ms = match &mut self.books.format_4 {
-                Some(added) => added.unevenness.step_ms(parent_ms, self.now_ms),
-                None => SteadyClock::step_ms(step_ms),
-            };
-            self.books.added.steady_clock.step(steady_ms, leader, &self.books.timers);
+            let (clock, timers) = (&mut self.books.added.steady_clock, &self.books.timers);
+            match &mut self.books.format_4 {
+                Some(added) => {
+                    let dates_ms = (parent_ms, self.now_ms);
+                    added.stopwatches.step(clock, dates_ms, (leader, inputs.stopwatch_ms), timers)
+                }
+                None => clock.step(step_ms, leader, timers),
+            }
         }
         self.rest_after_moves();
         self.books.streams.iter_mut().for_each(|it| it.wait(step_ms));

@@ -1,12 +1,11 @@
 //! The steady clock and the booked date of format 3, and what format 2 does in their place.
 
 use proptest::prelude::*;
-use tallyport_known_issue::known_issue;
-use tallyport_protocol::{Change, Header, ShardId};
+use tallyport_protocol::{Change, Header, Inputs, InvalidInputs, ShardId, Verified, leaders};
 
 use crate::{
     amendments::chartered_in,
-    harness::{START_MS, World},
+    harness::{START_MS, World, rng},
 };
 
 const HOME: ShardId = ShardId(0);
@@ -14,6 +13,7 @@ const HOUR_MS: u64 = 3_600_000;
 const DAY_MS: u64 = 24 * HOUR_MS;
 
 const RESERVE: &str = "send r reserve 60 0:0=30 -> 0:1=30";
+const A_TURN_EACH: &str = "block 0 0 0 0 0 0 0";
 const IS_HELD: &str = "block 0 0 0 \n expect 0:0 has 100 held 30";
 const IS_RELEASED: &str = "block 0 0 0 \n expect 0:0 has 100";
 
@@ -32,9 +32,9 @@ impl World {
 #[test]
 fn no_swings_of_the_date_take_any_time_from_a_reservation() {
     let mut world = World::new();
-    world.play(RESERVE);
+    world.play(A_TURN_EACH).play(RESERVE);
     for swing_ms in [HOUR_MS, 8_000, 10_000, 10_001, 400 * DAY_MS].repeat(8) {
-        world.play(&format!("wait {swing_ms}")).play(IS_HELD);
+        world.play(&format!("jump {swing_ms}")).play(IS_HELD);
         world.play(&format!("rewind {swing_ms}")).play(IS_HELD).play("restart 0");
     }
     world.play("run 59999 0").play(IS_HELD).play("wait 1").play(IS_RELEASED).aftermath();
@@ -43,11 +43,12 @@ fn no_swings_of_the_date_take_any_time_from_a_reservation() {
 /// The date takes these steps, in seconds, three times over. The reservation then has just its whole minute left.
 fn assert_no_time_is_taken(before: &str, steps: &[i64]) {
     let mut world = World::new();
-    world.play(before).play("block 0").play(RESERVE);
+    world.play(A_TURN_EACH).play(before).play("block 0").play(RESERVE);
     for step in steps.repeat(3) {
-        world.block_after(1_000 * step);
-        world.play("restart 0");
+        world.jump(1_000 * step);
+        world.play("block 0 \n restart 0");
     }
+    world.play(A_TURN_EACH);
     world.play("run 59999 0").play(IS_HELD).play("wait 1").play(IS_RELEASED).aftermath();
 }
 
@@ -59,27 +60,59 @@ fn nor_do_jumps_that_are_taken_back_by_steps_of_other_sizes() {
         }
     }
     for steps in [&[-14, 7, 7][..], &[-3_600, 3_600]] {
-        assert_no_time_is_taken("run 3600000 0", steps);
+        assert_no_time_is_taken(&format!("run 3600000 0 \n {A_TURN_EACH}"), steps);
     }
 }
 
 #[test]
-#[known_issue(W200)]
 fn nor_do_short_jumps_that_add_up_to_the_rest_of_its_time() {
     assert_no_time_is_taken("block 0", &[9, 9, 9, 9, 9, 9, 9, -63]);
 }
 
 #[test]
-fn a_fall_that_is_never_taken_back_lengthens_a_reservation_by_a_minute_at_most() {
-    for (outage_ms, fall_ms, lasts_ms) in
-        [(0, 60_000, 120_000), (0, 60_001, 60_000), (15_000, 1_800_000, 120_000)]
-    {
-        let mut world = World::new();
-        world.play(&format!("run 3600000 0 \n wait {outage_ms} \n block 0")).play(RESERVE);
-        world.play(&format!("rewind {fall_ms}")).play(IS_HELD);
-        world.play(&format!("run {} 0", lasts_ms - 1)).play(IS_HELD);
-        world.play("wait 1").play(IS_RELEASED).aftermath();
+fn nor_do_jumps_that_are_never_taken_back() {
+    for steps in [&[9; 20][..], &[2; 20], &[11; 20], &[-60], &[-61], &[-1_800], &[3_600, 9]] {
+        assert_no_time_is_taken("block 0", steps);
     }
+}
+
+#[test]
+fn a_later_reservation_is_none_the_longer_for_them() {
+    assert_no_time_is_taken(&("jump 9000 \n block 0 \n".repeat(20) + "run 120000 0"), &[]);
+}
+
+/// Leaders 0 and 1 tell these readings, and the others true ones. A block comes every 500 ms.
+fn held_for_ms(lie: fn(u64) -> Option<u64>, jump_ms: i64) -> u64 {
+    let mut world = World::new();
+    let start_ms = world.play(A_TURN_EACH).play(RESERVE).stopwatch_ms();
+    while world.account("0:0".parse().unwrap()).held.0 > 0 {
+        world.play("wait 500").jump(jump_ms);
+        let (view, true_ms) = (world.ledgers[0].header().view + 1, world.stopwatch_ms());
+        let is_liar = leaders::leader(HOME, view) < 2;
+        let stopwatch_ms = if is_liar { lie(true_ms) } else { Some(true_ms) };
+        let (inputs, ledger) =
+            (Inputs { stopwatch_ms, ..Inputs::default() }, &mut world.ledgers[0]);
+        let inputs = Verified::vouched_by_quorum(&inputs);
+        ledger.finalize(ledger.settled().execute(view, world.now_ms, inputs));
+    }
+    world.stopwatch_ms() - start_ms
+}
+
+#[test]
+fn two_leaders_readings_neither_hasten_a_reservation_nor_put_it_off() {
+    let lies: [fn(u64) -> Option<u64>; 5] =
+        [|_| None, |_| Some(0), |_| Some(u64::MAX), |it| Some(9 * it), |it| Some(it % 7_777)];
+    for (lie, jump_ms) in lies.into_iter().flat_map(|it| [(it, 0), (it, 4_000)]) {
+        let held_ms = held_for_ms(lie, jump_ms);
+        assert!((60_000..=62_000).contains(&held_ms), "{held_ms} ms, with jumps of {jump_ms}");
+    }
+}
+
+#[test]
+fn format_3_takes_no_reading() {
+    let inputs = Inputs { stopwatch_ms: Some(0), ..Inputs::default() };
+    let verdict = inputs.verify(&chartered_in(3).network, HOME, &[], &mut rng());
+    assert_eq!(verdict.err(), Some(InvalidInputs::Stopwatch));
 }
 
 #[test]

@@ -153,6 +153,8 @@ impl Consensus {
         let mut plan = Plan { view, parent, time_ms, inputs, proofs: Vec::new() };
         let left_out = cx.chain.on_speculative_branch(parent, |parent| {
             plan.inputs.ahead_ms = parent.header().ahead_of_ms(time_ms);
+            plan.inputs.stopwatch_ms =
+                parent.next_network().has_format_4().then_some(now.as_millis() as u64);
             // Half, since the others may have seen less become final than we have.
             if parent.header().height >= cx.chain.tip().height + WORKING_DEPTH / 2 {
                 plan.inputs.nonces.clear();

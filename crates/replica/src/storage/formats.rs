@@ -33,11 +33,11 @@ use crate::{
 const STORED: &[(u32, [&str; 4])] = &[
     (2, ["406e3f501d2a141f", "baeab190243f7bcf", "68af902d951260f1", "9b51459d5df16932"]),
     (3, ["a94fdb4a1091bdb9", "060fb9524c838dad", "e342f2b2512e93d5", "b2eaac0aa9416096"]),
-    (4, ["832c9e7cdcda563b", "7558196f499bb966", "a9f95d777fe62864", "b7609c980e75624b"]),
+    (4, ["02833664dc1fe2d5", "91d60a950965cc93", "c71c13c92255dc33", "002a2e67b759012f"]),
 ];
 
 /// The digests of all that the newest format's log and its backup's head can hold.
-const LAYOUTS: (u32, [&str; 2]) = (4, ["5ec5abf985dbb28b", "ab0a8d42adcd39f5"]);
+const LAYOUTS: (u32, [&str; 2]) = (4, ["536bef430f85dd28", "ab0a8d42adcd39f5"]);
 
 /// For each wire version: those of what replicas must agree on in format 2, and of the three kinds of message.
 const SAID: &[(u8, [&str; 4])] = &[
@@ -45,7 +45,7 @@ const SAID: &[(u8, [&str; 4])] = &[
     (7, ["3e2146343e11f42f", "a37404868369961a", "f8484983c7fb233a", "4fdae2c1b461a0df"]),
     (8, ["3e2146343e11f42f", "67030c8a28cd7c57", "03a8f5bdf1044f46", "3aaf5e2606641579"]),
     (9, ["3e2146343e11f42f", "a2965e0c5a744a6d", "e52a0ba367ad58ce", "c2680eb4711d0bfa"]),
-    (10, ["3e2146343e11f42f", "0091d0d4b25a7ef8", "762e60ac958e8ffb", "7ff7c947c0526300"]),
+    (10, ["3e2146343e11f42f", "c56fcc104df47979", "762e60ac958e8ffb", "dfda6509a2391e8f"]),
 ];
 
 #[test]
@@ -229,7 +229,8 @@ impl Script {
         let (requests, home) = (vec![signed.unwrap()], self.ledgers[place].settled());
         let frames =
             self.keys.frames(&self.network, home.elapsed_ms(self.now_ms), requests.clone());
-        let mut inputs = Inputs { deliveries, frames, ..Inputs::default() };
+        let stopwatch_ms = self.network.has_format_4().then_some(self.now_ms / 2);
+        let mut inputs = Inputs { deliveries, frames, stopwatch_ms, ..Inputs::default() };
         if round >= PREVIEWS_FROM {
             // The next shard pledges on a copy. Every other such request never reaches its home.
             inputs.previews = std::mem::replace(&mut self.previews, requests);

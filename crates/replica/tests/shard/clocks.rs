@@ -2,9 +2,9 @@
 
 use std::{ops::Range, sync::mpsc, time::Duration};
 
-use tallyport_protocol::Outcome::Committed;
+use tallyport_protocol::{Action, Outcome::Committed, Purpose};
 use tallyport_replica::messages::PeerMessage;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use crate::shard::{ALL, Shard};
 
@@ -97,6 +97,36 @@ async fn a_correct_leader_says_how_far_a_liar_has_put_block_time_ahead() {
     let told = Vec::from_iter(heard.try_iter());
     assert!(told.iter().all(|&(error_ms, ahead_ms)| error_ms < 100 && ahead_ms <= 2_000));
     assert!(told.iter().any(|&(_, ahead_ms)| ahead_ms > 1_500), "{told:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_reservation_lasts_its_time_however_the_clocks_jump() {
+    for (round_trip_ms, jump_ms) in [0, 20].into_iter().flat_map(|trip_ms| {
+        [0, 300, 2_000, 7_000, 9_000, 30_000, -7_000].map(|jump_ms| (trip_ms, jump_ms))
+    }) {
+        let mut shard = Shard::new(round_trip_ms).await;
+        sleep(Duration::from_secs(10)).await;
+        let mut request = shard.transfer(shard.wires.true_date_ms(), 1).request;
+        let Action::Transfer(transfer) = &mut request.action else { unreachable!() };
+        transfer.purpose = Purpose::Reserve { seconds: 60 };
+        let secret = &shard.wires.keyring.cooperatives[0];
+        shard.submit(request.sign(&shard.wires.network, |_| Some(secret)));
+        let began = Instant::now();
+        // Its expiry is the second decision.
+        for tenths in 1.. {
+            sleep(Duration::from_millis(100)).await;
+            if shard.status(6).await.tip.unwrap().header.decided == 2 {
+                break;
+            } else if tenths % 30 == 0 && tenths < 300 {
+                shard.wires.state().skews_ms.iter_mut().for_each(|it| *it += jump_ms);
+            }
+            assert!(tenths < 1_000, "it does not end, with jumps of {jump_ms} ms");
+        }
+        let lasted_ms = began.elapsed().as_millis();
+        println!("{round_trip_ms} ms apart, nine jumps of {jump_ms} ms: {lasted_ms} ms");
+        assert!((60_000..70_000).contains(&lasted_ms));
+        ALL.for_each(|index| shard.kill(index));
+    }
 }
 
 /// The cooperative's machines share the replicas' time source. Its payrolls of that moment are

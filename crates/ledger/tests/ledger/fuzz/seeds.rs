@@ -182,6 +182,7 @@ fn blocks() -> Vec<Fields> {
         nonces: vec![[7; 16]],
         ahead_ms: 0,
         stale_view: 1,
+        stopwatch_ms: Some(1),
         salt: Default::default(),
     };
     vec![fields(&(Block { header, inputs }, proofs))]

@@ -61,6 +61,8 @@ pub struct World {
     pub network: Arc<Network>,
     pub keys: Keyring,
     pub now_ms: u64,
+    /// What the date has gained while no time passed.
+    jumped_ms: i64,
     pub ledgers: Vec<Ledger>,
     /// Each shard's final blocks, oldest first.
     pub history: Vec<Vec<BlockDecisions>>,
@@ -96,6 +98,7 @@ impl World {
             network,
             keys,
             now_ms: START_MS,
+            jumped_ms: 0,
             named: BTreeMap::new(),
             tapes: BTreeMap::new(),
             submitted: Vec::new(),
@@ -177,7 +180,8 @@ impl World {
             slices.iter().map(|slice| (slice.delivery.clone(), slice.proof.clone().into())).unzip();
         let branch = self.ledgers[shard.index()].after(ancestors);
         let ahead_ms = branch.header().ahead_of_ms(self.now_ms);
-        let inputs = Inputs { deliveries, frames, ahead_ms, ..Inputs::default() };
+        let stopwatch_ms = branch.next_network().has_format_4().then(|| self.stopwatch_ms());
+        let inputs = Inputs { deliveries, frames, ahead_ms, stopwatch_ms, ..Inputs::default() };
         let verified = inputs.verify(branch.next_network(), shard, &proofs, &mut rng())?;
         let floor = branch.next_term().unwrap_or(branch.header().view);
         Ok(branch.execute(floor + 1, self.now_ms, verified))
@@ -212,6 +216,16 @@ impl World {
     /// Adds a final block.
     pub fn block(&mut self, shard: ShardId, requests: &[SignedRequest], slices: &[Slice]) {
         self.try_block(shard, requests, slices).unwrap();
+    }
+
+    /// Sets the date, either way, while no time passes.
+    pub fn jump(&mut self, step_ms: i64) {
+        self.now_ms = self.now_ms.strict_add_signed(step_ms);
+        self.jumped_ms += step_ms;
+    }
+
+    pub fn stopwatch_ms(&self) -> u64 {
+        self.now_ms.saturating_sub_signed(self.jumped_ms)
     }
 
     /// Moves the clock, with an empty block after each 10 s but the last. Only those of the last minute are certified and kept.

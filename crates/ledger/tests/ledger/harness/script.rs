@@ -21,6 +21,7 @@
 //! | `wait 5000` | Moves the clock, in milliseconds. No shard makes a block. |
 //! | `run 60000 0` | The same, but that shard makes a block every 10 s on the way, so that its steady clock counts it all. |
 //! | `rewind 5000` | Sets it back. |
+//! | `jump 5000` | Sets it ahead, while no time passes. |
 //! | `block 0 1` | An empty block on each. |
 //! | `restart 0 1` | Restores each from its snapshot. |
 //! | `expect a committed` | Or `undecided`, a reason and a leg as in `funds_held at leg 0`, `void: full`, or `void: held by b`. |
@@ -119,7 +120,8 @@ impl World {
                     self.block(receiver, &[], &[slice]);
                 }
             }
-            ["rewind", ms] => self.now_ms -= ms.parse::<u64>().unwrap(),
+            ["rewind", ms] => self.jump(-ms.parse::<i64>().unwrap()),
+            ["jump", ms] => self.jump(ms.parse().unwrap()),
             ["wait", ms] => self.now_ms += ms.parse::<u64>().unwrap(),
             ["run", ms, shard] => self.run(ShardId(shard.parse().unwrap()), ms.parse().unwrap()),
             ["block", ref some @ ..] => shards(some).for_each(|shard| self.block(shard, &[], &[])),
