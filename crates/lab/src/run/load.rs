@@ -2,6 +2,7 @@
 //!
 //! A thread hosts whole cooperatives, so a cooperative's reads follow its own commits. It hosts whole shards of them
 //! where it can, each with one client, so a shard's requests travel in as few packets as may be.
+//! A *giant*, which sends more than one thread can, gets several clients, each on a thread of its own.
 //! Where cooperatives have gateways, those are the clients, and each thread has a [`Caller`].
 
 use std::{
@@ -9,7 +10,7 @@ use std::{
     collections::{BTreeMap, BTreeSet},
     io,
     num::NonZero,
-    sync::Arc,
+    sync::{Arc, Mutex},
     thread,
     time::Duration,
 };
@@ -42,6 +43,10 @@ use crate::{
 const POOLED_PER_S: usize = 3_500;
 const CALLED_PER_S: usize = 9_000;
 
+/// A giant gets a client for each so many operations in its busiest second, up to the most. Each is sent all of its decisions.
+const GIANT_PER_S: usize = 12_000;
+const MOST_GIANT_CLIENTS: usize = 4;
+
 /// Long enough to ride out any scheduled outage.
 pub const DEADLINE: Duration = Duration::from_secs(60);
 
@@ -66,9 +71,10 @@ impl Load {
         let keys = folder.credentials()?;
         let mut config =
             Config { deadline: DEADLINE, heights: heights.clone(), ..Config::default() };
+        let peaks = busiest_seconds(trace);
         if plan.floods.is_empty() {
             // A large cooperative gives its client a second of its traffic, as its gateway would need.
-            config.window = config.window.max(busiest_second_of_one(trace));
+            config.window = peaks.values().copied().fold(config.window, usize::max);
         }
         let mut load = Self::default();
         let mut shares = share_out(
@@ -76,8 +82,15 @@ impl Load {
             plan.clients.map_or_else(|| threads_for(trace, POOLED_PER_S), NonZero::get),
         );
         for flood in &plan.floods {
-            set_apart(flood.cooperative, trace, &mut shares);
+            set_apart(flood.cooperative, 1, trace, &mut shares);
         }
+        let mut giants = BTreeMap::new();
+        for (&giant, peak) in peaks.iter().filter(|(_, peak)| **peak > GIANT_PER_S) {
+            let clients = peak.div_ceil(GIANT_PER_S).min(MOST_GIANT_CLIENTS);
+            set_apart(giant, clients, trace, &mut shares);
+            giants.insert(CooperativeId(giant), Mutex::default());
+        }
+        let giants = Arc::new(giants);
         for (later, ops) in (0..shares.len()).rev().zip(shares) {
             let runtime = new_runtime()?;
             let (player, following) = {
@@ -89,6 +102,7 @@ impl Load {
                 let hosted = Vec::from_iter(own.cooperatives.keys().copied());
                 let mut player = Player::connect(folder.network(), own, keys.clone(), &config)?;
                 player.has_once_keys = plan.once_keys;
+                player.join(&giants, &hosted)?;
                 let hosted =
                     hosted.into_iter().filter_map(|id| Some((id, player.client(id).ok()?)));
                 let following = followers.as_mut().map(|all| all.host(hosted));
@@ -189,7 +203,9 @@ impl Seat {
             findings = play(clock, &mut history) => findings,
             _ = self.start.changed() => return None,
         };
-        self.done.send((history, findings)).ok()
+        self.done.send((history, findings)).ok()?;
+        // Another thread may still be reading through this one's client.
+        self.start.changed().await.ok()
     }
 }
 
@@ -205,13 +221,18 @@ fn threads_for(trace: &Trace, per_thread: usize) -> usize {
     peak.div_ceil(per_thread).min(cores / 2).max(1)
 }
 
-/// The most operations that one cooperative performs in one second.
-fn busiest_second_of_one(trace: &Trace) -> usize {
+/// The most operations that each cooperative performs in one second.
+fn busiest_seconds(trace: &Trace) -> BTreeMap<u32, usize> {
     let mut counts = BTreeMap::<_, usize>::new();
     for (operation, op) in trace.operations().iter().zip(0..) {
         *counts.entry((operation.at_us / 1_000_000, trace.cooperative(op))).or_default() += 1;
     }
-    counts.into_values().max().unwrap_or(0)
+    let mut peaks = BTreeMap::new();
+    for ((_, cooperative), count) in counts {
+        let peak = peaks.entry(cooperative.unwrap_or(0)).or_default();
+        *peak = count.max(*peak);
+    }
+    peaks
 }
 
 /// Which client hosts which cooperatives.
@@ -261,11 +282,15 @@ fn share_out(trace: &Trace, clients: usize) -> Vec<Vec<Op>> {
     shares
 }
 
-/// Gives a cooperative a client of its own. One that hosts a flooder is sent all of its decisions.
-fn set_apart(cooperative: u32, trace: &Trace, shares: &mut Vec<Vec<Op>>) {
+/// Gives a cooperative clients of its own. One that hosts a flooder is sent all of its decisions. A retry goes where its transfer did.
+fn set_apart(cooperative: u32, clients: usize, trace: &Trace, shares: &mut Vec<Vec<Op>>) {
     let is_its = |op: &mut Op| trace.cooperative(*op) == Some(cooperative);
-    let own = shares.iter_mut().flat_map(|share| share.extract_if(.., is_its)).collect();
-    shares.push(own);
+    let mut own = vec![Vec::new(); clients];
+    for op in shares.iter_mut().flat_map(|share| share.extract_if(.., is_its)) {
+        own[trace.transfer(op).map_or(op, |(first, _)| first) as usize % clients].push(op);
+    }
+    own.iter_mut().for_each(|ops| ops.sort_unstable());
+    shares.extend(own);
     shares.retain(|share| !share.is_empty());
 }
 

@@ -2,7 +2,7 @@
 
 use std::{
     collections::{BTreeMap, HashMap, hash_map::Entry},
-    sync::Arc,
+    sync::{Arc, Mutex},
     time::Duration,
 };
 
@@ -31,6 +31,9 @@ const STALE_AFTER: Duration = Duration::from_secs(2);
 
 const KEY_LIFE_MS: u64 = 86_400_000;
 
+/// The clients of each cooperative that has several.
+pub type Giants = BTreeMap<CooperativeId, Mutex<Vec<Client>>>;
+
 pub struct Player {
     /// One for the cooperatives of each shard, as a provider's gateway has. That of no shard is the auditor's.
     clients: BTreeMap<Option<ShardId>, Client>,
@@ -39,6 +42,7 @@ pub struct Player {
     signer: Client,
     /// The transfers that will be retried, once they are signed.
     kept: HashMap<Op, SignedRequest>,
+    giants: Arc<Giants>,
     /// Whether each transfer gets a once-key of its own.
     pub has_once_keys: bool,
 }
@@ -59,7 +63,30 @@ impl Player {
             clients.insert(home, Client::connect(network.clone(), keys, config.clone())?);
         }
         let signer = Client::connect(network.clone(), all, config.clone())?;
-        Ok(Self { clients, signer, kept: HashMap::new(), has_once_keys: false })
+        Ok(Self {
+            clients,
+            signer,
+            kept: HashMap::new(),
+            giants: Arc::default(),
+            has_once_keys: false,
+        })
+    }
+
+    /// Adds its client to those of any giant that it hosts.
+    pub fn join(&mut self, giants: &Arc<Giants>, hosted: &[CooperativeId]) -> Result<()> {
+        for (&id, clients) in giants.iter().filter(|(id, _)| hosted.contains(id)) {
+            clients.lock().expect("it is sound").push(self.client(id)?.clone());
+        }
+        self.giants = giants.clone();
+        Ok(())
+    }
+
+    /// The one of a cooperative's clients that has seen the latest block, so that a read follows the commits of all.
+    fn reader(&self, cooperative: CooperativeId) -> Result<Client, Error> {
+        let clients = self.giants.get(&cooperative).map(|it| it.lock().expect("it is sound"));
+        let latest =
+            clients.iter().flat_map(|it| it.iter()).max_by_key(|it| it.height_of(cooperative));
+        latest.map_or_else(|| self.client(cooperative), Ok).cloned()
     }
 
     /// The client of one of its cooperatives.
@@ -92,7 +119,7 @@ impl Player {
         let record = move |sent_us| Record::new(cue.op, sent_us, clock.now_us(), Outcome::Unknown);
         if let Action::Read { account, by } = cue.action {
             let sent_us = clock.now_us();
-            let asked = self.client(CooperativeId(by)).map(|it| it.balance(account_id(account)));
+            let asked = self.reader(CooperativeId(by)).map(|it| it.balance(account_id(account)));
             let answer = async { asked?.await };
             return Either::Left(answer.map(move |answer| with_balance(record(sent_us), answer)));
         }
