@@ -13,3 +13,5 @@
 **Test.** `test_no_question_waits_behind_an_equal_one` failed before. It checks the mode of the page's calls, and not their times.
 
 **Cost.** None.
+
+**What this fix missed.** A second test pressed Follow six times at a stalled shard, and got the same message. A lookup that was no longer shown kept one of Chromium's six connections for 15 s. The page now aborts it. `test_a_question_that_is_no_longer_shown_is_given_up` failed before.

@@ -22,13 +22,13 @@ export function takeTokenFromLink() {
 }
 
 /** A GET, or a POST if there is a body. Throws an error that is fit to show, with the `status` of any refusal. */
-export async function call(path, body, timeoutMs = TIMEOUT_MS) {
+export async function call(path, body, timeoutMs = TIMEOUT_MS, superseded = new AbortController().signal) {
   const headers = { "Content-Type": "application/json" };
   if (token.get()) headers.Authorization = `Bearer ${token.get()}`;
   // Only the picture may be of another network than the forms', since that is how the page finds out.
   if (network && path !== "network") headers["Tallyport-Network"] = network;
   const request = body ? { method: "POST", body: JSON.stringify(body) } : {};
-  const signal = AbortSignal.timeout(timeoutMs);
+  const signal = AbortSignal.any([AbortSignal.timeout(timeoutMs), superseded]);
   // Otherwise Chromium holds a GET back until an equal one has ended.
   const response = await fetch(`api/${path}`, { ...request, headers, signal, cache: "no-store" }).catch(() => {
     throw new Error("the console does not answer");

@@ -250,13 +250,18 @@ function followAnother(transfer) {
   follow(transfer);
 }
 
+/** A browser has six connections to the console, so a question that is no longer shown must give its own back. */
+let following = new AbortController();
+
 async function follow(transfer) {
+  following.abort();
+  const { signal } = (following = new AbortController());
   pointAt(transfer);
   const shown = html("div", html("p.quiet", "Reading the blocks…"));
   fill(byId("path"), shown);
   // A later question, or an edit, removes what is shown.
   for (let pauseMs = WATCH_MS; shown.isConnected; ) {
-    const { drawn, isFinal, isQuiet } = await readPath(transfer, shown);
+    const { drawn, isFinal, isQuiet } = await readPath(transfer, shown, signal);
     const asked = html("p.note", { "aria-live": "off" }, `That was at ${new Date().toLocaleTimeString("en-GB")}. This page will ask again.`);
     redraw(shown, drawn, !isFinal && asked);
     if (isFinal) return;
@@ -267,7 +272,7 @@ async function follow(transfer) {
 }
 
 /** What to show of a transfer, whether that `isFinal`, and else whether it `isQuiet`: it may stay so for long. */
-async function readPath(transfer, shown) {
+async function readPath(transfer, shown, superseded) {
   const { submitter, id } = transfer;
   const settleAs = (verdict) => {
     // Its notice goes only if something else shows the outcome.
@@ -277,7 +282,7 @@ async function readPath(transfer, shown) {
     if (byId("balance").hasChildNodes()) readBalance();
   };
   try {
-    const path = await call(`transfers/${encodeURIComponent(submitter)}/${encodeURIComponent(id)}`);
+    const path = await call(`transfers/${encodeURIComponent(submitter)}/${encodeURIComponent(id)}`, null, undefined, superseded);
     settleAs(path);
     const drawn = html("div.certified", (path.own_legs ? showShare : showPath)(path, followNamed));
     return { drawn, isFinal: !isOpen(path), isQuiet: Boolean(path.reservation) };

@@ -59,6 +59,20 @@ def test_no_question_waits_behind_an_equal_one(network: Network, page: Page) -> 
     assert set(page.evaluate("modes")) == {"no-store"}
 
 
+def test_a_question_that_is_no_longer_shown_is_given_up(network: Network, page: Page) -> None:
+    page.route("**/api/transfers/**", lambda _: None)
+    page.goto(f"{network.url}/#token={network.token('read')}")
+    page.get_by_label("Transfer id").fill("1.01890a5d-ac96-774b-bcce-b302099a8057")
+    page.evaluate(
+        "() => { const real = fetch; window.signals = [];"
+        "  fetch = (url, how) =>"
+        "    (/transfers/.test(url) && signals.push(how.signal), real(url, how)); }"
+    )
+    for _ in range(3):
+        page.get_by_role("button", name="Follow").click()
+    assert page.evaluate("signals.map((it) => it.aborted)") == [True, True, False]
+
+
 def test_a_key_may_have_a_full_stop_and_an_abort_is_explained(network: Network, page: Page) -> None:
     page.goto(f"{network.url}/#token={network.token('spend')}")
     page.get_by_label("Submitting cooperative").fill("1")
