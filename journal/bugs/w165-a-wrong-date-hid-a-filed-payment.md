@@ -20,7 +20,7 @@ Two neighbours were found by reading, and have no test of their own. A first pag
 **Cost.** A shard that has never stepped back, and a cooperative that has never moved, pay nothing. Otherwise a gateway's first ISO message also asks a quorum for the jumps, reads one entry for each era, and makes up to 7,210 lookups for each peak that lies ahead.
 For five days after a cooperative's first move, a gateway that starts needs the first shard once. A closed register is now read to its end once, where every payment used to look for further pages.
 
-**What is left.** A rejection leaves no entry, and a replica of 0.2.0 notes no jump. So a rejection is missed if only such replicas saw the step back, it was dated over a day ahead, and no entry followed it under that date. A leap forward of five days still frees the ids of format 2, since nothing tells it from an outage.
+**What is left.** A rejection leaves no entry, and a replica of 0.2.0 notes no jump. So a rejection is missed if only such replicas saw the step back, it was dated over a day ahead, and no entry followed it under that date. A leap forward of five days in format 2 still frees its ids, since nothing tells it from an outage. [A leap after the switch](w232-a-leap-after-the-switch-freed-ids.md) no longer does.
 
 **Test.** `clients/python/tests/test_iso20022_wrong_dates.py`. All four cases failed before the fix, as did `gateway::sought::a_switch_under_slow_clocks_does_not_make_a_payrolls_key_too_late`.
 

@@ -13,6 +13,7 @@ from iso_calls import (
     preload_faketime,
     restamped,
     send,
+    send_unfiled,
     statuses,
 )
 from iso_messages import Fields, euros, pacs008, pacs028, payment
@@ -127,3 +128,38 @@ def test_an_id_is_free_once_its_five_days_have_passed_on_both_clocks(
         for message in pacs008(one), pacs008(copy), pacs028(copy):
             assert first_status(client, message) == "PDNG"
         assert client.account("1:7").balance == OPENING - 200
+
+
+@pytest.mark.parametrize("is_live", [False, True])
+def test_putting_slow_clocks_right_after_the_switch_frees_no_id_of_format_2(
+    tmp_path: Path, monkeypatch: pytest.MonkeyPatch, is_live: bool
+) -> None:
+    slow_minutes = -10 * 24 * 60
+    monkeypatch.setenv("FAKETIME", f"{slow_minutes}m")
+    with Dev(tmp_path, f"--gateways 1 {one_shard(2)}") as old, old.client(1) as client:
+        paid, unfiled = (
+            payment("1:7", "0:9", amount) | {"AccptncDtTm": in_minutes(slow_minutes)}
+            for amount in "12"
+        )
+        assert statuses(client, pacs008(paid)) == ["ACSC"]
+        send_unfiled(client, unfiled, "1:7", "0:9", 200)
+        old.run("amend format 3 --without-counting --timeout 60")
+    monkeypatch.setenv("FAKETIME", "-1h")
+    with Dev(tmp_path, "--gateways 1") as old, old.client(1) as client:
+        assert statuses(client, pacs008(an_hour_ago("4"))) == ["ACSC"]
+        if is_live:
+            copies = [it | {"AccptncDtTm": in_minutes(-60)} for it in (paid, unfiled)]
+            assert statuses(client, pacs008(*copies)) == ["RJCT AM05"] * 2
+            assert client.account("1:7").balance == OPENING - 700
+            old.run(EXPORT)
+        else:
+            eventually("the store has the leap", lambda: any(old.dir.glob("archive/**/jumps")))
+    if not is_live:
+        old.run(EXPORT.replace(" --live", ""))
+    monkeypatch.setenv("FAKETIME", "+0h")
+    with successor(old) as new, new.client(1) as client:
+        eventually(
+            "it says why it cannot know",
+            lambda: b"earlier network" in client.send_iso20022(pacs008(restamped(paid))),
+        )
+        assert client.account("1:7").balance == OPENING - 700

@@ -162,7 +162,8 @@ def test_the_register_is_read_for_five_days_after_the_switch_and_no_longer(
         assert statuses(client, pacs008(one)) == ["ACSC"]
         dev.run("amend format 3")
         assert statuses(client, pacs008(payment("1:8", "0:9", "1"))) == ["ACSC"]
-    for hours, payments in [(119, 1), (121, 2)]:
+    # A step of over two days would be a leap, which counts for nothing.
+    for hours, payments in [(40, 1), (80, 1), (119, 1), (121, 2)]:
         shutil.rmtree(dev.dir / "gateways/1/data")
         monkeypatch.setenv("FAKETIME", f"+{hours}h")
         with Dev(tmp_path, "--gateways 1") as dev, dev.client(1) as client:

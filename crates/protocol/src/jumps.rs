@@ -5,7 +5,7 @@
 //! hears a quorum has all that a correct replica has.
 //!
 //! They decide where a period ends that is from before format 3, which has a [booked date](crate::booked) instead. Later
-//! ones only show how far the date has come, and so what may have been pruned.
+//! ones show how far the date has come, and so what may have been pruned, and how much of the time since the switch was a leap.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -38,6 +38,15 @@ impl Jump {
     pub fn is_between(parent: &Header, child: &Header) -> bool {
         let step_ms = child.time_ms.checked_sub(parent.time_ms);
         parent.height > 0 && step_ms.is_none_or(|it| it > Self::LEAP_MS)
+    }
+
+    /// How far a period that was to end at `end_ms` is put off, if the leaps since the switch to format 3 count for nothing.
+    pub fn leapt_ms<'a>(jumps: impl IntoIterator<Item = &'a Self>, end_ms: u64) -> u64 {
+        let since = jumps.into_iter().filter(|it| it.to.header().has_format_3());
+        since.fold(0, |leapt_ms: u64, it| match it.from.time_ms {
+            from_ms if from_ms > end_ms.saturating_add(leapt_ms) => leapt_ms,
+            from_ms => leapt_ms.saturating_add(it.to.header().time_ms).saturating_sub(from_ms),
+        })
     }
 
     fn size_ms(&self) -> u64 {

@@ -128,6 +128,12 @@ impl Client {
         self.with_jumps(shard, pulse.height, read).await
     }
 
+    /// How far a shard's leaps up to a block have [put off](Jump::leapt_ms) the end of a period that began before format 3.
+    pub async fn leapt_ms(&self, block: &Header, end_ms: u64) -> Result<u64, Error> {
+        let read = |jumps: &[&Jump]| Jump::leapt_ms(jumps.iter().copied(), end_ms);
+        self.with_jumps(block.shard, block.height, read).await
+    }
+
     /// A cooperative's calendar as of a statement's block.
     pub(super) async fn calendar(
         &self,

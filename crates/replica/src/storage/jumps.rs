@@ -35,9 +35,7 @@ pub(super) fn read(bytes: Option<impl AsRef<[u8]>>) -> Vec<Jump> {
 }
 
 /// Reads a store's copy.
-pub(super) fn stored(
-    archive: &Archive,
-) -> impl Future<Output = Result<Vec<Jump>, StoreFailure>> + use<> {
+pub fn stored(archive: &Archive) -> impl Future<Output = Result<Vec<Jump>, StoreFailure>> + use<> {
     let bytes = archive.store().get(&archive.name(JUMPS), MAX_FRAME_BYTES as u64);
     async move {
         match bytes.await {

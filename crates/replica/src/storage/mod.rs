@@ -40,6 +40,7 @@ use tallyport_archive::{
 };
 use tallyport_store::{Disk, Log, Writer};
 
+pub use self::jumps::stored as stored_jumps;
 use self::{
     backup::{Found, Look, Shipper, Step},
     checkpoint::Checkpoints,

@@ -31,13 +31,14 @@ use tallyport_protocol::{AccountStatus, CooperativeId, Inheritance, Network, Sha
 use super::{
     date,
     destination::Destination,
+    source::Source,
     table::{
         Cell,
         Kind::{self, Number, Text, Time},
         Table,
     },
 };
-use crate::{answer::Answer, layout::count};
+use crate::{answer::Answer, layout::count, payroll::EARLIEST_MS};
 
 /// The file that `--opening-csv` takes.
 pub const CSV: &str = "closing.csv";
@@ -92,7 +93,7 @@ impl Closing {
         })
     }
 
-    pub fn add(&mut self, ledger: &Ledger) -> Result<()> {
+    pub async fn add(&mut self, ledger: &Ledger, source: &Source) -> Result<()> {
         let (header, only) = (ledger.header(), self.only);
         let (accounts, network) = (ledger.accounts(), ledger.settled().next_network());
         // Block time may have stepped back, so the last block's says too little.
@@ -128,7 +129,11 @@ impl Closing {
         if only.is_none() {
             let (keys, closed_ms) = (&mut self.keys, closed_ms(network, decided_ms));
             keys.closed_ms = keys.closed_ms.max(closed_ms);
-            let own_ms = ledger.keys_since_ms(closed_ms);
+            let mut own_ms = ledger.keys_since_ms(closed_ms);
+            if (1..closed_ms).contains(&own_ms) {
+                let leapt_ms = source.leapt_ms(header, own_ms + EARLIEST_MS).await?;
+                own_ms = own_ms.saturating_add(leapt_ms).min(closed_ms);
+            }
             keys.since_ms = keys.since_ms.max(own_ms).max(network.keys_since_ms());
             keys.tables.extend(ledger.bequest());
             keys.positions.extend(ledger.closing_positions());

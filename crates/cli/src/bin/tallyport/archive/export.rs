@@ -134,7 +134,7 @@ async fn balances(
         let Some(ledger) = source.state(archive).await?.0 else {
             return Ok(unknown(source.without_anchor(archive.shard())));
         };
-        closing.add(&ledger)?;
+        closing.add(&ledger, source).await?;
     }
     if let Some(refusal) = check_homes(source, only) {
         return Ok(Err(refusal));
@@ -216,7 +216,9 @@ async fn period(
         extent.open_segments.insert(shard, ledger.catalog().open_segment());
         extent.first_segments.insert(shard, oldest);
         catalogs.push((archive, ledger.catalog().clone(), oldest, due_below));
-        closing.iter_mut().try_for_each(|closing| closing.add(&ledger))?;
+        if let Some(closing) = &mut closing {
+            closing.add(&ledger, source).await?;
+        }
     }
     if let Some(refusal) = check_homes(source, only) {
         return Ok(Err(refusal));

@@ -9,8 +9,8 @@ use tallyport::archive::location_of;
 use tallyport_archive::{Archive, ArchiveError, Location, MemoryStore, Store, StoreFailure};
 use tallyport_client::Client;
 use tallyport_ledger::Ledger;
-use tallyport_protocol::ShardId;
-use tallyport_replica::backup::Findings;
+use tallyport_protocol::{Header, Jump, ShardId};
+use tallyport_replica::{backup::Findings, stored_jumps};
 use tokio::{
     sync::OnceCell,
     time::{Instant, sleep, timeout},
@@ -148,6 +148,16 @@ impl Source {
             sleep(POLL).await;
         }
         Ok((ledger, findings))
+    }
+
+    /// How far a shard's leaps up to its [state](Self::state) have [put off](Jump::leapt_ms) the end of a period.
+    pub async fn leapt_ms(&self, state: &Header, end_ms: u64) -> Result<u64> {
+        if let Some(running) = self.running.get() {
+            return Ok(running.client.leapt_ms(state, end_ms).await?);
+        }
+        let archive = self.archives.iter().find(|it| it.shard() == state.shard);
+        let jumps = stored_jumps(archive.expect("its state was read")).await?;
+        Ok(Jump::leapt_ms(&jumps, end_ms))
     }
 
     /// Waits until none of these segments is missing, or else for the timeout. Returns those that are there.

@@ -28,6 +28,7 @@ use jiff::Timestamp;
 use tallyport::spreadsheet::{Flags, Total};
 use tallyport_protocol::{AccountId, Network, Opening};
 
+pub use self::plan::EARLIEST_MS;
 use self::{
     home::Remote,
     paying::{Payer, Payment, across_resumes},

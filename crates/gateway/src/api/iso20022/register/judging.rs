@@ -210,7 +210,10 @@ impl Call<'_> {
         let paid = match (known, &carried.id, legs) {
             (None, Some(name), Some(legs)) if register.is_young() => {
                 let name = (name.trim_ascii(), carried.time);
-                register.unfiled.find(self.gateway, name, legs, date_ms).await?
+                register
+                    .unfiled
+                    .find(self.gateway, name, legs, register.without_leaps(date_ms))
+                    .await?
             }
             _ => None,
         };

@@ -14,7 +14,7 @@
 //! - **Nothing to lose.** What a gateway has, in memory and [on disk](minutes), is a copy. It follows the log from
 //!   its first message of ISO 20022 on, and reads all again if the shard's date steps back or the shard resumes.
 //! - **Wrong dates.** Pages may be dated ahead of the present, and of the switch. So the five days before each
-//!   [peak](EarlierDates) of the date are read too.
+//!   [peak](EarlierDates) of the date are read too. A leap of the date after the switch counts for nothing.
 
 mod judging;
 mod minutes;
@@ -33,7 +33,7 @@ use std::{
 use futures::{StreamExt, future::join_all, stream};
 use parking_lot::Mutex;
 use tallyport_client::{Client, Decided, EarlierDates, Error, Statement};
-use tallyport_protocol::{CooperativeId, Digest, Era, RequestId, RequestKey, ShardId};
+use tallyport_protocol::{CooperativeId, Digest, Era, Jump, RequestId, RequestKey, ShardId};
 use tokio::{
     sync::{mpsc, oneshot},
     time::{sleep, timeout},
@@ -86,7 +86,15 @@ pub struct Register {
 }
 
 /// How far format 2 has gone, once the clerk has seen its end.
-type Closed = Arc<Mutex<Option<EarlierDates>>>;
+type Closed = Arc<Mutex<Option<Closing>>>;
+
+struct Closing {
+    dates: EarlierDates,
+    /// The date of the latest block that the clerk has gone by.
+    seen_ms: u64,
+    /// How far leaps had put the register's end off by then.
+    leapt_ms: u64,
+}
 
 /// What the register has of some names.
 struct Found {
@@ -130,9 +138,17 @@ impl Register {
 
     /// Whether it has nothing to say of a transaction with this time.
     fn is_over_at(&self, time_ms: u64) -> bool {
-        let oldest_ms = time_ms.saturating_sub((KEPT_MINUTES + 1) * MINUTE_MS);
+        let is_over = |it: &Closing| {
+            let oldest_ms = time_ms.min(it.seen_ms).saturating_sub(it.leapt_ms);
+            it.dates.furthest_ms() < oldest_ms.saturating_sub((KEPT_MINUTES + 1) * MINUTE_MS)
+        };
         self.ledger.client.network().first().has_format_3()
-            || self.closed.lock().as_ref().is_some_and(|it| it.furthest_ms() < oldest_ms)
+            || self.closed.lock().as_ref().is_some_and(is_over)
+    }
+
+    /// A date without the leaps since the switch, as of the register's latest answer.
+    fn without_leaps(&self, date_ms: u64) -> u64 {
+        date_ms.saturating_sub(self.closed.lock().as_ref().map_or(0, |it| it.leapt_ms))
     }
 
     /// Whether the gateway has seen the switch. Only [`Found::is_closed`] says that every page has been read.
@@ -157,7 +173,7 @@ impl Register {
     /// Whether a young register lacks a debit's id, and format 2 has made that debit, or can have held it at the switch.
     fn may_be_unfiled(&self, debit: &tallyport_protocol::Entry) -> bool {
         let id = debit.key.id;
-        let is_earlier = |it: &EarlierDates| {
+        let is_earlier = |Closing { dates: it, .. }: &Closing| {
             debit.number <= it.entries || id.time_ms().saturating_sub(MINUTE_MS) <= it.furthest_ms()
         };
         self.closed.lock().as_ref().is_none_or(is_earlier)
@@ -314,10 +330,13 @@ impl Clerk {
         let Ledger { client, cooperative } = &self.ledger;
         let resume = client.network().last_resume_of(*cooperative);
         let block = client.statement(*cooperative, u64::MAX).await?;
-        let (present, under) = (block.time_ms / MINUTE_MS, Some((block.era, resume)));
+        let (seen_ms, under) = (block.time_ms, Some((block.era, resume)));
+        let dates = self.dates(&block, resume).await?;
+        let leapt_ms = self.leapt_ms(&block, &dates).await?;
+        let present = seen_ms.saturating_sub(leapt_ms) / MINUTE_MS;
         let oldest = present.saturating_sub(KEPT_MINUTES);
-        let dates = self.dates(&block, resume, oldest).await?;
-        *self.closed.lock() = block.switch.map(|_| dates.clone());
+        *self.closed.lock() =
+            block.switch.map(|_| Closing { dates: dates.clone(), seen_ms, leapt_ms });
         let last = block.switch.map_or(u64::MAX, |_| dates.furthest_ms() / MINUTE_MS);
         if last < oldest {
             (self.copy, *self.early_ids.lock()) = Default::default();
@@ -328,13 +347,13 @@ impl Clerk {
         let Ledger { client, cooperative } = &self.ledger;
         let kept = Minutes::new(self.folder.clone(), &(client.network().id(), cooperative, under));
         let retained =
-            present.saturating_sub(client.network().shortest_retention_ms(0) / MINUTE_MS);
+            seen_ms.saturating_sub(client.network().shortest_retention_ms(0)) / MINUTE_MS;
         if self.copy.under != under {
             self.copy = Transcript::default();
             *self.early_ids.lock() = Some(BTreeSet::new());
             // The date has stepped back, so some pages may be dated ahead.
             if block.era != Era::default() || !peaks_ms.is_empty() {
-                peaks_ms.push(block.time_ms + DAY_MINUTES * MINUTE_MS);
+                peaks_ms.push((present + DAY_MINUTES) * MINUTE_MS);
             }
             peaks_ms.push(last_ms);
             peaks_ms.sort_unstable();
@@ -367,20 +386,41 @@ impl Clerk {
         Ok(block.switch.is_some())
     }
 
-    /// The dates of format 2 as of a block, as far as they matter from the `oldest` minute on.
+    /// How far leaps have put the register's end off, as of a block. The shard is asked only if its date may have jumped.
+    async fn leapt_ms(&self, block: &Statement, dates: &EarlierDates) -> Result<u64, Error> {
+        let is_current = |it: &&Closing| {
+            block.time_ms.checked_sub(it.seen_ms).is_some_and(|step_ms| step_ms <= Jump::LEAP_MS)
+        };
+        let known_ms = self.closed.lock().as_ref().filter(is_current).map(|it| it.leapt_ms);
+        match known_ms {
+            _ if block.switch.is_none() => Ok(0),
+            Some(leapt_ms) => Ok(leapt_ms),
+            None => {
+                let end_ms = dates.furthest_ms().saturating_add(KEPT_MINUTES * MINUTE_MS);
+                let (client, home) = (&self.ledger.client, self.ledger.shard());
+                let latest = client.latest(home).ok_or(Error::Unavailable(home))?;
+                client.leapt_ms(&latest.header, end_ms).await
+            }
+        }
+    }
+
+    /// The dates of format 2 as of a block, as far as they still matter.
     async fn dates(
         &mut self,
         block: &Statement,
         resume: Option<Digest>,
-        oldest: u64,
     ) -> Result<EarlierDates, Error> {
         let epoch = (resume, block.switch.is_none().then_some(block.era));
         if let Some((_, dates)) = self.dates.as_ref().filter(|it| it.0 == epoch) {
             return Ok(dates.clone());
         }
         // No date of its first shard was beyond its departure, so that shard is not needed for ever.
-        if let Some(left) = block.departures.first().filter(|it| it.last_ms / MINUTE_MS < oldest) {
-            return Ok(EarlierDates { last_ms: left.last_ms, ..EarlierDates::default() });
+        if let Some(left) = block.departures.first() {
+            let bound = EarlierDates { last_ms: left.last_ms, ..EarlierDates::default() };
+            let date_ms = block.time_ms.saturating_sub(self.leapt_ms(block, &bound).await?);
+            if left.last_ms / MINUTE_MS + KEPT_MINUTES < date_ms / MINUTE_MS {
+                return Ok(bound);
+            }
         }
         let Ledger { client, cooperative } = &self.ledger;
         let dates = client.statements(*cooperative, ())?.earlier_dates(block).await?;
