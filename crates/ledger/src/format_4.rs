@@ -10,10 +10,14 @@
 //! | A jump of the date takes no time from a reservation | `stopwatches.rs` |
 //! | Notices that are put off keep no reservation's money held | `commit/reservations.rs` |
 //! | A move begins only once the transfers that the last one held back have had time to start | `moving/pause.rs` |
+//! | A copy goes no faster than it is acknowledged without delay | `moving/pace.rs` |
+
+use std::collections::BTreeMap;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
+use tallyport_protocol::ShardId;
 
-use crate::{beginnings::Beginnings, books::Books, format_3::InFormat, stopwatches::Stopwatches};
+use crate::{beginnings::Beginnings, books::Books, format_3::InFormat, moving::Pace, stopwatches::Stopwatches};
 
 /// What format 4 adds to a shard's books.
 #[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]
@@ -22,6 +26,8 @@ pub(crate) struct Format4 {
     pub stopwatches: Stopwatches,
     /// The elapsed time before which the shard begins no move, since another has just ended.
     pub rested_ms: u64,
+    /// By destination.
+    pub paces: BTreeMap<ShardId, Pace>,
 }
 
 impl Books {

@@ -153,6 +153,11 @@ pub(crate) struct Turnover {
 }
 
 impl Turnover {
+    /// How many ids the block put on the back.
+    pub fn added(&self) -> u32 {
+        self.used.len() as u32
+    }
+
     /// The ids that the block took off the front.
     pub fn removed(&self) -> &[RequestId] {
         &self.removed

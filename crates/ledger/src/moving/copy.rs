@@ -20,6 +20,7 @@ use tallyport_protocol::{
 
 use super::{
     Role, Sealed,
+    pace::Budget,
     pieces::{Edits, Handover, Piece, Queue, tables_digest},
 };
 use crate::{
@@ -165,13 +166,13 @@ impl Parts<'_> {
 }
 
 impl Books {
-    /// Goes on with the copy of a slot. It takes what its cursors pass from `spare_bytes`.
+    /// Goes on with the copy of a slot. It takes what its cursors pass from the budget.
     pub(super) fn copy(
         &mut self,
         block: &Sealed<'_>,
         slot: usize,
         copying: &mut Copying,
-        spare_bytes: &mut usize,
+        budget: &mut Budget,
     ) {
         let (rules, stream) =
             (block.network.rules(), &mut self.streams[copying.destination().index()]);
@@ -184,7 +185,7 @@ impl Books {
             *copying = Copying { to: copying.to, ..Copying::default() };
             return;
         }
-        let allowed_bytes = if is_light { *spare_bytes } else { 0 };
+        let allowed_bytes = if is_light { budget.spare_bytes(copying.destination()) } else { 0 };
         // All that lies beyond a complete copy's cursors is this block's own doing.
         let start_bytes = if copying.is_complete { usize::MAX } else { allowed_bytes };
         let out =
@@ -225,7 +226,12 @@ impl Books {
             let mut ids =
                 if removed.len() > *sent as usize { removed.to_vec() } else { Vec::new() };
             *sent = sent.saturating_sub(removed.len() as u32);
-            let next = out.pass(sent, tally.count(), id_bytes);
+            let mut next = out.pass(sent, tally.count(), id_bytes);
+            // The block's own ids cost nothing, or a busy cooperative's queue would outrun a slow pace.
+            if block.network.has_format_4() {
+                *sent = (*sent + turnover.added()).min(tally.count());
+                next.end = *sent;
+            }
             let queued = block.ids.of(queue.at(slot));
             // Ids of a wrong date go round the queue in every block until that date comes.
             let is_new = |id: &RequestId| !turnover.requeued().contains(id);
@@ -235,7 +241,7 @@ impl Books {
         }
 
         if !copying.is_complete {
-            *spare_bytes -= start_bytes - out.spare_bytes;
+            budget.spend(copying.destination(), start_bytes - out.spare_bytes);
         }
         let was_complete = copying.is_complete;
         copying.is_complete = has_all_ids

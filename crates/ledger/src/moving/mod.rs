@@ -12,6 +12,7 @@
 //! |---|---|
 //! | `pieces.rs` | What the source sends |
 //! | `copy.rs` | How it copies a cooperative that goes on paying |
+//! | `pace.rs` | How fast it does so |
 //! | `shadow.rs` | How the destination keeps, checks and installs that |
 //! | `pause.rs` | How the shards find a moment at which no transfer names the cooperative |
 //! | `times.rs` | Why no deadline comes early on another shard's clock |
@@ -23,6 +24,7 @@
 //! - **Whole.** The destination installs the source's last state, and refuses every id that the source has used.
 
 mod copy;
+mod pace;
 mod pause;
 mod pieces;
 mod shadow;
@@ -31,11 +33,12 @@ mod times;
 use std::mem;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
-use tallyport_protocol::{CooperativeId, Departure, Header, Network, Part, Rekey, ShardId, Stay};
+use tallyport_protocol::{CooperativeId, Departure, Header, Network, Rekey, ShardId, Stay};
 
 pub use self::pause::MoveProgress;
 use self::{copy::Copying, pieces::Queue, shadow::Shadow};
 pub(crate) use self::{
+    pace::Pace,
     pause::{Pauses, names},
     times::OwnClock,
 };
@@ -144,17 +147,17 @@ impl Books {
     /// Does that: sends, compares, hands over and installs.
     pub fn tend_copies(&mut self, block: &Sealed<'_>) -> Moved {
         let (network, shard, mut moved) = (block.network, block.parent.shard, Moved::default());
-        let mut spare_bytes = network.rules().block_weight as usize / 8 * Part::BYTES_PER_WEIGHT;
+        let mut budget = self.budget(network);
         for (slot, &id) in network.slots(shard).iter().enumerate() {
             match self.cooperatives[slot].added.role.clone() {
                 Role::Home | Role::Vacant => {}
                 Role::Source(mut copying) => {
-                    self.copy(block, slot, &mut copying, &mut spare_bytes);
+                    self.copy(block, slot, &mut copying, &mut budget);
                     self.cooperatives[slot].added.role = Role::Source(copying);
                 }
                 Role::Leaving(mut copying) => {
                     // Its ids are still being forgotten, so even this block may have something to send.
-                    self.copy(block, slot, &mut copying, &mut spare_bytes);
+                    self.copy(block, slot, &mut copying, &mut budget);
                     if copying.is_complete {
                         self.hand_over(block, slot, id, &copying);
                         moved.vacated.push(slot);
@@ -170,6 +173,7 @@ impl Books {
             }
         }
         Stream::flush(&mut self.streams);
+        self.note_spent(&budget);
         moved
     }
 
@@ -247,6 +251,14 @@ impl Ledger {
             Role::Home | Role::Vacant => return None,
         };
         Some(CopyProgress { copied_accounts: rows.into(), is_complete, differs })
+    }
+
+    /// Whether the other shard is sending this one a copy.
+    pub fn takes_copy_from(&self, source: ShardId) -> bool {
+        self.books.cooperatives.iter().enumerate().any(|(slot, own)| {
+            matches!(own.added.role, Role::Shadow(_))
+                && shadow::source_of(&self.network, self.header.shard, slot) == Some(source)
+        })
     }
 
     /// How a cooperative's earlier stays ended, as far as this shard knows. It knows of its own.
