@@ -59,6 +59,9 @@ const PATIENCE: Duration = Duration::from_secs(1);
 /// The same, for a second round: it may have had to go to a slow store.
 const SLOW_PATIENCE: Duration = Duration::from_secs(5);
 
+/// Both run from a peer's oldest unanswered question, so one that is dead gets only this for the others.
+const LEAST_PATIENCE: Duration = Duration::from_millis(250);
+
 /// The pause when nothing is missing, or all that is has been tried.
 const PAUSE: Duration = Duration::from_secs(1);
 
@@ -123,6 +126,7 @@ impl Asking {
 impl History {
     /// Takes a peer's answer.
     pub fn heard(&self, peer: u8, offer: Offer) {
+        self.0.unanswered.lock().remove(&peer);
         if let Some((_, reply)) = self.0.asked.lock().take_if(|(asked, _)| *asked == peer) {
             _ = reply.send(offer);
         }
@@ -334,9 +338,16 @@ impl History {
         if number < self.holdings().horizon {
             return true;
         }
-        let Some((summary, indexes)) = self.describe(number, None).await else { return false };
-        match self.fetch(&summary).await {
-            Ok((_, carried)) if carried == indexes => {
+        let is_whole = match self.describe(number, None).await {
+            Some((summary, indexes)) => self.fetch(&summary).await.map(|it| it.1 == indexes),
+            // Without its index it cannot be proved, but the store can still deny having it.
+            None => match self.read_range(number, 0..1, Reach::Store).await {
+                Ok(_) => return false,
+                Err(error) => Err(error),
+            },
+        };
+        match is_whole {
+            Ok(true) => {
                 if let Err(failure) = self.archive().sync(number).await {
                     self.failed(&failure);
                     return false;
@@ -345,7 +356,7 @@ impl History {
                 self.0.writing.notify_one();
                 return true;
             }
-            Ok(_) => self.lose(number, &ArchiveError::Spoiled(number, Flaw::Incomplete)),
+            Ok(false) => self.lose(number, &ArchiveError::Spoiled(number, Flaw::Incomplete)),
             Err(error @ ArchiveError::Missing(_)) => {
                 self.holdings().found_lacking(number);
                 self.lose_if_archived(number, &error);
@@ -515,8 +526,9 @@ impl History {
         _ = self.0.wants.unbounded_send((asking.peer, want));
         let (peer, window) = (self.shard().replica(asking.peer), &self.0.window);
         window.lock().asked(peer, self.now());
+        let since = *self.0.unanswered.lock().entry(asking.peer).or_insert(self.now());
         let patience = async {
-            self.sleep(asking.patience).await;
+            self.sleep(asking.patience.saturating_sub(self.now() - since).max(LEAST_PATIENCE)).await;
             let hold = window.lock().hold();
             if window.lock().is_arriving(peer, self.now()) {
                 self.sleep(hold).await;

@@ -57,7 +57,7 @@ mod upload;
 mod walk;
 mod writer;
 
-use std::{
+use std::{collections::BTreeMap,
     future::pending,
     sync::{Arc, atomic::AtomicBool},
     time::Duration,
@@ -134,7 +134,9 @@ struct Shared {
     wants: mpsc::UnboundedSender<(u8, Want)>,
     /// The peer that was asked last, and the way to the backfill that waits for it.
     asked: Mutex<Option<(u8, oneshot::Sender<Offer>)>>,
-    /// Whether that peer's answer is arriving.
+    /// When each peer that has given no answer since was first asked.
+    unanswered: Mutex<BTreeMap<u8, Duration>>,
+    /// Whether an answer is arriving.
     window: Mutex<tallyport_net::Window>,
 }
 
@@ -159,6 +161,7 @@ impl History {
             backfilling: Notify::new(),
             listing: Notify::new(),
             asked: Mutex::new(None),
+            unanswered: Mutex::default(),
             window: Mutex::new(tallyport_net::Window::new(Duration::ZERO)),
             is_store_slow: AtomicBool::new(false),
             store,

@@ -284,7 +284,7 @@ impl History {
         Ok(try_join_all(read).await?.try_into().expect("there is one for each part"))
     }
 
-    async fn read_range(
+    pub(super) async fn read_range(
         &self,
         number: u64,
         range: Range<u64>,

@@ -209,6 +209,11 @@ impl Rig {
         self
     }
 
+    pub fn kill(&mut self, index: usize) {
+        self.tasks[index].drain(..).for_each(|task| task.abort());
+        self.wires.lock().histories[index] = None;
+    }
+
     /// Starts a replica, or kills it and starts it again.
     pub async fn start(&mut self, index: usize) {
         self.tasks[index].drain(..).for_each(|task| task.abort());
