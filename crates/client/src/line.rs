@@ -1,4 +1,4 @@
-//! The share of a client's line that long answers may take: old entries, chunks of snapshots, and blocks.
+//! The share of a client's line that long answers may take: old entries, trails, chunks of snapshots, and blocks.
 //!
 //! Decisions wait behind those on the same links. So each such read needs a [`Place`], and there are only as many as the line
 //! carries within [`CROWDED`]. Their number halves when an answer is seen to arrive for longer, and otherwise grows.

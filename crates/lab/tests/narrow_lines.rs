@@ -23,12 +23,17 @@ fn nor_is_a_transfer_refused_on_them_while_there_are_quorums() {
 }
 
 /// The cooperatives of these seeds have 180,000 accounts each.
+fn assert_moves_harmlessly(seed: u64) {
+    let setup = Setup { ground: Ground::Narrow, amendments: true, moves: true, ..Setup::default() };
+    assert_eq!(simulate(seed, setup, None).violations, [""; 0]);
+}
+
 #[test]
-#[known_issue(T81)]
 fn a_large_copy_on_narrow_lines_fails_no_transfer() {
-    let (ground, amendments, moves) = (Ground::Narrow, true, true);
-    for seed in [8, 12] {
-        let setup = Setup { ground, amendments, moves, ..Setup::default() };
-        assert_eq!(simulate(seed, setup, None).violations, [""; 0], "seed {seed}");
-    }
+    assert_moves_harmlessly(8);
+}
+
+#[test]
+fn nor_do_several() {
+    assert_moves_harmlessly(12);
 }

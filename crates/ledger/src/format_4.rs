@@ -17,7 +17,10 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::ShardId;
 
-use crate::{beginnings::Beginnings, books::Books, format_3::InFormat, moving::Pace, stopwatches::Stopwatches};
+use crate::{
+    beginnings::Beginnings, books::Books, format_3::InFormat, moving::Pace,
+    stopwatches::Stopwatches,
+};
 
 /// What format 4 adds to a shard's books.
 #[derive(Clone, Default, BorshSerialize, BorshDeserializeBounded)]

@@ -62,6 +62,9 @@ const SLOW_PATIENCE: Duration = Duration::from_secs(5);
 /// Both run from a peer's oldest unanswered question, so one that is dead gets only this for the others.
 const LEAST_PATIENCE: Duration = Duration::from_millis(250);
 
+/// An answer that was seen arriving has filled the line. Votes then get so many times as long, up to that many [`PATIENCE`]s.
+const REST_FACTOR: u32 = 3;
+
 /// The pause when nothing is missing, or all that is has been tried.
 const PAUSE: Duration = Duration::from_secs(1);
 
@@ -525,10 +528,12 @@ impl History {
         *self.0.asked.lock() = Some((asking.peer, reply));
         _ = self.0.wants.unbounded_send((asking.peer, want));
         let (peer, window) = (self.shard().replica(asking.peer), &self.0.window);
-        window.lock().asked(peer, self.now());
+        let asked = self.now();
+        window.lock().asked(peer, asked);
         let since = *self.0.unanswered.lock().entry(asking.peer).or_insert(self.now());
         let patience = async {
-            self.sleep(asking.patience.saturating_sub(self.now() - since).max(LEAST_PATIENCE)).await;
+            self.sleep(asking.patience.saturating_sub(self.now() - since).max(LEAST_PATIENCE))
+                .await;
             let hold = window.lock().hold();
             if window.lock().is_arriving(peer, self.now()) {
                 self.sleep(hold).await;
@@ -539,12 +544,14 @@ impl History {
             offer = answer => offer.ok(),
             () = patience => None,
         };
-        let mut window = window.lock();
-        match offer {
-            Some(Offer::Blocks(_) | Offer::Piece(_)) => {
-                window.answered(peer, LONG_BYTES, self.now())
+        let was_arriving = window.lock().is_arriving(peer, self.now());
+        if let Some(Offer::Blocks(_) | Offer::Piece(_)) = offer {
+            window.lock().answered(peer, LONG_BYTES, self.now());
+            if was_arriving {
+                self.sleep(((self.now() - asked) * REST_FACTOR).min(PATIENCE * REST_FACTOR)).await;
             }
-            _ => window.give_up(self.now()),
+        } else {
+            window.lock().give_up(self.now());
         }
         offer
     }

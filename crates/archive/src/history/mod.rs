@@ -57,7 +57,8 @@ mod upload;
 mod walk;
 mod writer;
 
-use std::{collections::BTreeMap,
+use std::{
+    collections::BTreeMap,
     future::pending,
     sync::{Arc, atomic::AtomicBool},
     time::Duration,

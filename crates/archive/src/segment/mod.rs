@@ -298,6 +298,19 @@ impl Segment {
     }
 }
 
+/// Consecutive blocks for a peer, in a third of the bytes that their own encoding takes. It is `None` if they are too long to unpack.
+pub fn pack(network: &Network, blocks: &[BlockDecisions]) -> Option<Vec<u8>> {
+    blocks.first()?;
+    let bytes = Segment::build(network, 0, blocks, &[]).bytes;
+    (bytes.len() <= UNPROVED_BYTES).then(|| bytes.into())
+}
+
+/// The blocks that a peer has [packed](pack). They have not been [checked](BlockDecisions::check).
+pub fn unpack(network: &Network, shard: ShardId, bytes: Vec<u8>) -> Option<Vec<BlockDecisions>> {
+    (bytes.len() <= UNPROVED_BYTES).then_some(())?;
+    Segment::parse(network, shard, 0, bytes.into()).ok()?.blocks(network, |_, _| true).ok()
+}
+
 /// Proves up to `limit` extracts that have any of a cooperative's entries with these numbers, given
 /// only a segment's proofs and that cooperative's part. Long proofs make them fewer. They have not been checked.
 pub fn extracts(

@@ -302,3 +302,24 @@ async fn a_segment_of_a_later_format_is_left_alone_and_a_flipped_bit_does_not_pa
         assert_eq!(health.repairs, u64::from(!is_later));
     }
 }
+
+/// How many tenths of a second an empty replica takes to refill from peers that each need a while to answer.
+async fn refill_tenths(is_arriving: bool) -> usize {
+    let mut rig = Rig::new(12).run(1..REPLICAS).await;
+    rig.stores[1..].iter().for_each(|store| store.read_ms.store(150, Relaxed));
+    rig.start(0).await;
+    rig.record(0, 0..0);
+    let mut tenths = 1;
+    while rig.history(0).health().missing_segments > 0 {
+        rig.history(0).look(|_| if is_arriving { tenths } else { 0 });
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        tenths += 1;
+    }
+    tenths
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_refill_leaves_a_line_that_it_has_filled_to_the_votes_for_most_of_the_time() {
+    let (wide, narrow) = (refill_tenths(false).await, refill_tenths(true).await);
+    assert!((2 * wide..5 * wide).contains(&narrow), "{wide} {narrow}");
+}

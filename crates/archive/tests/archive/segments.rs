@@ -2,13 +2,14 @@
 
 use tallyport_archive::{
     Flaw, Segment,
-    segment::{self, Part},
+    segment::{self, Part, pack, unpack},
 };
 use tallyport_protocol::{
     AccountId, Action, Amount, BlockDecisions, CooperativeId, Frame, Item, KeptFrame,
     MAX_REFERENCE_BYTES, Outcome, ProofError, Purpose, Request, RequestId, Series, ShardId,
     Signature, Transfer,
     catalog::{Catalog, FANOUT, SEGMENT_AGE_MS},
+    encode,
 };
 
 use crate::books::{Books, SHARD, rng};
@@ -211,4 +212,20 @@ fn a_segment_gives_back_the_notices_of_a_reservation_and_of_its_expiry() {
     let proved = books.segment(0).prove(&books.network, &mut rng()).unwrap();
     assert_eq!(proved.blocks, books.blocks_of(0));
     assert_eq!(proved.summary.entries(Series::notices(CooperativeId(2))), 1..3);
+}
+
+#[test]
+fn blocks_are_packed_for_a_peer_in_fewer_bytes_and_no_changed_byte_is_unpacked() {
+    let books = books();
+    let blocks = books.blocks_of(1);
+    let mut packed = pack(&books.network, &blocks).unwrap();
+    assert!(
+        packed.len() < encode(&blocks).len() * 2 / 3,
+        "{} {}",
+        packed.len(),
+        encode(&blocks).len()
+    );
+    assert_eq!(unpack(&books.network, SHARD, packed.clone()), Some(blocks));
+    *packed.last_mut().unwrap() ^= 1;
+    assert_eq!(unpack(&books.network, SHARD, packed), None);
 }

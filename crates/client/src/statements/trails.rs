@@ -20,7 +20,7 @@ use tallyport_protocol::{
 
 use crate::{Client, Ration, clock::Moment};
 
-/// How many questions are with the replicas at once.
+/// How many questions are with the replicas at once, if the [line](crate::line) has places for them.
 const QUESTIONS: usize = 2 * REPLICAS;
 
 /// How long an answer is awaited, and how long a reader looks for a replica that has time.
@@ -66,16 +66,23 @@ impl Trails {
         let clock = &self.client.shared.clock;
         let deadline = clock.elapsed() + PATIENCE;
         while clock.elapsed() < deadline {
-            let (asked, Some(replica)) = (clock.elapsed(), self.next_replica(home)) else {
+            let Some(replica) = self.next_replica(home) else {
                 clock.sleep_until(clock.elapsed() + LEAST_REST).await;
                 continue;
             };
-            let (answer, mut rng) =
-                self.client.start(|core, now| core.trail(now, replica, request, now + PATIENCE));
-            let wasted = match answer.await.map(|it| self.check(home, request, &it, &mut rng)) {
-                Ok(Some(entries)) => return entries,
-                Ok(None) => PATIENCE,
-                Err(_) => clock.elapsed() - asked,
+            let mut begun = None;
+            let ask = |until| {
+                let (answer, rng) =
+                    self.client.start(|core, now| core.trail(now, replica, request, until));
+                begun = Some((clock.elapsed(), rng));
+                answer
+            };
+            let answer = self.client.long_answer(replica, PATIENCE, ask).await;
+            let (asked, mut rng) = begun.expect("it has asked");
+            let wasted = match answer.map(|(it, _)| self.check(home, request, &it, &mut rng)) {
+                Some(Some(entries)) => return entries,
+                Some(None) => PATIENCE,
+                None => clock.elapsed() - asked,
             };
             let rested = clock.elapsed() + (wasted * REST_FACTOR).max(LEAST_REST);
             self.rota().rests.insert(replica, rested);

@@ -1,8 +1,9 @@
 //! The lies of a replica to a peer that is catching up.
 
-use std::sync::Arc;
+use std::{mem, sync::Arc};
 
 use rand::{RngExt, seq::IndexedRandom};
+use tallyport_archive::segment::unpack;
 use tallyport_protocol::{
     Block, BlockDecisions, Certificate, Certified, Digest, QUORUM, ReplicaId, Vote, VoteKind,
     wire::{Chunk, ChunkRequest},
@@ -53,6 +54,12 @@ impl Liar {
                 }
             }
             PeerMessage::History(blocks) => self.rewrite_history(blocks),
+            PeerMessage::PackedHistory(bytes) => {
+                let blocks = unpack(&self.network, self.me.shard, mem::take(bytes));
+                let mut blocks = blocks.expect("its own replica has packed them");
+                self.rewrite_history(&mut blocks);
+                message = PeerMessage::History(blocks);
+            }
             _ => {}
         }
         self.send(to, &message);

@@ -13,7 +13,7 @@ use std::collections::BTreeMap;
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_protocol::{Network, Part, ShardId};
 
-use crate::{books::Books, format_4::Format4, stream::Stream};
+use crate::{Ledger, books::Books, format_4::Format4, stream::Stream};
 
 /// The size of a round. A leader sends the least to six peers in 40 ms on 10 Mbit/s.
 const LEAST_BYTES: u32 = 8 << 10;
@@ -84,6 +84,13 @@ impl Books {
     }
 }
 
+impl Ledger {
+    /// Whether the stream to that shard has a pace.
+    pub fn paces_copy_to(&self, receiver: ShardId) -> bool {
+        self.books.format_4.as_ref().is_some_and(|it| it.paces.contains_key(&receiver))
+    }
+}
+
 impl Default for Pace {
     fn default() -> Self {
         let (round_bytes, spare_bytes) = (LEAST_BYTES, LEAST_BYTES);
@@ -109,12 +116,11 @@ impl Pace {
         let late_blocks = (took_ms - self.shortest_ms + block_ms / 2) / block_ms;
         let eighths = match late_blocks {
             0 => 12,
-            1 => 10,
-            2 => 9,
-            _ if self.was_late => 5,
+            1 => 9,
+            _ if self.was_late => 6,
             _ => 8,
         };
-        self.was_late = late_blocks > 2;
+        self.was_late = late_blocks > 1;
         self.round_bytes = (self.round_bytes / 8 * eighths).clamp(LEAST_BYTES, MOST_BYTES);
         self.spare_bytes = self.round_bytes;
     }
@@ -141,7 +147,7 @@ mod tests {
             let sending_ms = |bytes: u64| 8 * bytes * 8 / (mbit_s * 1_000);
             let sizes = sizes(|_, bytes| 240 + sending_ms(bytes));
             let times_ms = [sizes.start(), sizes.end()].map(|&it| sending_ms(u64::from(it) << 10));
-            assert!(times_ms[0] >= 80 && times_ms[1] <= 260, "{times_ms:?} on {mbit_s}");
+            assert!(times_ms[0] >= 60 && times_ms[1] <= 200, "{times_ms:?} on {mbit_s}");
         }
     }
 

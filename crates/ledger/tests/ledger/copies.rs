@@ -180,10 +180,50 @@ fn a_destination_that_takes_nothing_never_slows_the_cooperative_and_is_sent_all_
     world.play("send a accept r 1:1=15 -> 4:1=15").complete_copy().finish_move(1).aftermath();
 }
 
+/// Cooperatives of 50,000 accounts, with the default blocks and streams.
+fn large(format: u32) -> World {
+    narrow(50_000, |it| {
+        (it.rules.block_weight, it.rules.stream_weight) = (32_768, 100_000);
+        *it = it.clone().in_format(format);
+    })
+}
+
 #[test]
-fn a_cooperative_of_50_000_accounts_is_copied_in_a_few_blocks() {
-    let mut world =
-        narrow(50_000, |it| (it.rules.block_weight, it.rules.stream_weight) = (32_768, 100_000));
+fn a_copy_that_is_not_acknowledged_puts_little_ahead_of_transfers() {
+    let mut world = large(4);
+    world.copy(1, 2).play("block 1 1 1 1 1");
+    assert!(world.said(1, 2).iter().map(Message::weight).sum::<u32>() < 200);
+}
+
+#[test]
+fn one_that_is_acknowledged_at_once_soon_fills_its_blocks() {
+    let mut world = large(4);
+    world.copy(1, 2);
+    let rounds = (0..100).position(|_| world.play("deliver 1>2 2>1").is_copied(2));
+    assert!(rounds.is_some_and(|it| it < 15), "{rounds:?}");
+}
+
+#[test]
+fn a_cooperative_that_uses_more_ids_than_a_round_carries_is_copied_all_the_same() {
+    let mut world = narrow(1_000, |_| ());
+    let pay = |world: &mut World| {
+        let payments = (0..600).map(|it| world.signed(&format!("1:{it}=1 -> 1:{}=1", it + 1)));
+        let payments = Vec::from_iter(payments);
+        world.submit(&payments);
+    };
+    pay(&mut world);
+    world.copy(1, 2);
+    // Every round is later than the one before, so none grows far.
+    let rounds = (0..12).position(|round| {
+        (0..2).for_each(|_| pay(&mut world));
+        world.play(&format!("wait {} \n deliver 1>2 2>1", 100 * round)).is_copied(1)
+    });
+    assert!(rounds.is_some());
+}
+
+#[test]
+fn in_format_3_a_cooperative_of_50_000_accounts_is_copied_in_a_few_blocks() {
+    let mut world = large(3);
     let first = world.copy(1, 2).tip(ShardId(1)).header.height;
     while !world.is_copied(1) {
         world.play("block 1");
@@ -323,7 +363,13 @@ fn no_height_that_a_replica_claims_overflows_that_of_a_cooperative_which_has_mov
 
 #[test]
 fn a_block_copies_the_same_on_top_of_drafts_as_on_top_of_final_blocks() {
-    let mut world = narrow(1_500, |_| ());
+    assert!(copy_on_drafts(3).is_copied(2));
+    assert!(copy_on_drafts(4).ledgers[2].copy_progress(ONE).unwrap().copied_accounts > 0);
+}
+
+/// Compares each block with its draft. In format 4 the copy waits after its first round.
+fn copy_on_drafts(format: u32) -> World {
+    let mut world = narrow(1_500, |it| *it = it.clone().in_format(format));
     world.copy(1, 2);
     let (mut settled, mut drafts) = (world.clone(), Vec::new());
     for number in 0..6 {
@@ -343,5 +389,6 @@ fn a_block_copies_the_same_on_top_of_drafts_as_on_top_of_final_blocks() {
         settled.block(ShardId(2), &[], &slices);
         assert_eq!(drafts.last().unwrap().header(), &settled.tip(ShardId(2)).header);
     }
-    assert!(drafts.len() > 3 && settled.is_copied(2));
+    assert!(drafts.len() > 3);
+    settled
 }

@@ -172,6 +172,8 @@ pub enum PeerMessage {
     WantGivenUp(u64),
     /// That segment, if neither the sender's store nor any peer has given it to the sender.
     GivenUp(Option<u64>),
+    /// In place of a long `History`, from format 4 on: its blocks [as a segment has them](tallyport_archive::segment::pack).
+    PackedHistory(Vec<u8>),
 }
 
 /// Which of a shard's proofs a relay wants.

@@ -87,7 +87,9 @@ impl Node {
                 self.post.deliver([sync::ask_for_history(peer, want)]);
                 self.await_want(wants);
             }
-            Done::Offered(peer, offer) => self.post.deliver([self.sync.offer_history(peer, offer)]),
+            Done::Offered(peer, offer) => {
+                self.post.deliver([self.sync.offer_history(&self.host.network, peer, offer)])
+            }
             Done::Vouched(peer, held) => {
                 self.post.deliver(self.sync.offer_custody(&self.chain, peer, held))
             }

@@ -1,7 +1,10 @@
 //! Which part each message from a replica is for.
 
 use futures::FutureExt;
-use tallyport_archive::history::{Custody, Offer, Reach, Want};
+use tallyport_archive::{
+    history::{Custody, Offer, Reach, Want},
+    segment::unpack,
+};
 
 use tallyport_protocol::{
     Fork, Frame, ReplicaId, SignedRequest, Slice, decode, term,
@@ -158,6 +161,10 @@ impl Node {
             GivenUp(number) => storage.history().heard(peer, Offer::GivenUp(number)),
             Horizon(below) => storage.history().heard(peer, Offer::Horizon(below)),
             History(blocks) => storage.history().heard(peer, Offer::Blocks(blocks)),
+            PackedHistory(bytes) => {
+                let blocks = unpack(&host.network, host.me.shard, bytes).unwrap_or_default();
+                storage.history().heard(peer, Offer::Blocks(blocks));
+            }
             Piece(piece) => storage.history().heard(peer, Offer::Piece(piece)),
             Index(index) => storage.history().heard(peer, Offer::Index(index)),
             Archived(below) => storage.history().heard(peer, Offer::Archived(below)),

@@ -1,4 +1,4 @@
-//! The pace of a stream that carries a move's copy.
+//! The pace of a stream that carries a move's copy, in format 3. A later ledger paces its copies itself.
 //!
 //! A slice has all that is unacknowledged, and a copy keeps that at over a megabyte. Each slice crosses to the other shard, is
 //! passed on there, and goes to six more replicas in a block. So such a stream has one slice on its way at a time.

@@ -7,7 +7,7 @@
 //! | `relayer` | The slices of this shard's streams, and when they are repeated |
 //! | `deputies` | Which replica sends a new one |
 //! | `copies` | Which replicas send one that must not be lost |
-//! | `bulk` | How much of a move's copy is on its way |
+//! | `bulk` | How much of a move's copy is on its way, in format 3 |
 //! | `proofs` | Other shards' proofs, for clients that talk only to this one |
 
 mod bulk;

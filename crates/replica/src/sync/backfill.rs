@@ -3,8 +3,12 @@
 use std::mem;
 
 use futures::StreamExt;
-use tallyport_archive::history::{Custody, History, Offer, Want, Wants};
-use tallyport_protocol::CONTACTS;
+use tallyport_archive::{
+    history::{Custody, History, Offer, Want, Wants},
+    segment::pack,
+};
+use tallyport_net::window::LONG_BYTES;
+use tallyport_protocol::{CONTACTS, Network};
 
 use super::Synchronizer;
 use crate::{
@@ -88,10 +92,14 @@ impl Synchronizer {
     }
 
     /// The answer, once it has been read.
-    pub fn offer_history(&mut self, peer: u8, offer: Offer) -> Envelope {
+    pub fn offer_history(&mut self, network: &Network, peer: u8, offer: Offer) -> Envelope {
         self.backfill.answering[usize::from(peer)] = false;
         let answer = match offer {
-            Offer::Blocks(blocks) => PeerMessage::History(blocks),
+            Offer::Blocks(blocks) => {
+                let is_long = borsh::object_length(&blocks).is_ok_and(|it| it >= LONG_BYTES);
+                let packed = (is_long && network.has_format_4()).then(|| pack(network, &blocks));
+                packed.flatten().map_or(PeerMessage::History(blocks), PeerMessage::PackedHistory)
+            }
             Offer::Piece(piece) => PeerMessage::Piece(piece),
             Offer::Index(index) => PeerMessage::Index(index),
             Offer::Archived(below) => PeerMessage::Archived(below),

@@ -10,6 +10,9 @@
 //! While a chunk is arriving it is not asked for again, and its try's time stands still. A liar that trickles for ever
 //! keeps only its own place among the f + 1.
 //!
+//! Tries share one line, so a try *yields* while one that has less left gets whole chunks at least half as fast as it did itself. A liar that
+//! makes a correct peer yield can thus waste at most twice the time that this peer's snapshot would take.
+//!
 //! A snapshot has no decisions, so some correct replica must execute each block and see it final,
 //! or its outcomes are lost. Three correct replicas have logged each final block. None of them jumps
 //! over a block that it has logged, unless more than f peers say that they hold its history. Until
@@ -33,10 +36,14 @@ use tallyport_ledger::Ledger;
 use tallyport_net::Window;
 use tallyport_protocol::{
     Block, Certificate, Certified, FAULTS, REPLICAS, usual_room,
-    wire::{Chunk, ChunkRequest, MAX_SNAPSHOT_BYTES},
+    wire::{CHUNK_BYTES, Chunk, ChunkRequest, MAX_SNAPSHOT_BYTES},
 };
 
-use super::{Synchronizer, blocks::is_final, exports::IDLE};
+use super::{
+    Synchronizer,
+    blocks::is_final,
+    exports::{IDLE, UNFINISHED_IDLE},
+};
 use crate::{
     chain::{Chain, WORKING_DEPTH, needs_finality},
     host::Host,
@@ -93,6 +100,12 @@ struct Download {
     /// Whether its answer is arriving, and when that was last looked at.
     window: Window,
     looked: Duration,
+    /// Since when that answer has been coming. A first one waits for its snapshot to be made.
+    coming: Option<Duration>,
+    /// While it yields: since when, and how long its last chunk took. The question has not been put.
+    yielding: Option<(Duration, Duration)>,
+    /// How much is left, and when the last whole chunk came.
+    progress: Option<(u64, Duration)>,
     /// The verified header, once the first chunk has come.
     certified: Option<Certified>,
     bytes: Vec<u8>,
@@ -123,6 +136,31 @@ impl Downloads {
                 .current
                 .values()
                 .all(|download| download.began + HEAD_START * (1 << self.scale) <= now)
+    }
+
+    /// When a try that has less left than this peer's last got a whole chunk.
+    fn rivals_progress(&self, peer: u8) -> Option<Duration> {
+        let (own_bytes, _) = self.current[&peer].progress?;
+        let rivals = self.current.iter().filter_map(|(&other, it)| Some((other, it.progress?)));
+        let ahead = rivals.filter(|&(other, (bytes, _))| (bytes, other) < (own_bytes, peer));
+        ahead.map(|(_, (_, when))| when).max()
+    }
+
+    /// The questions of the tries that yield no longer. One whose peer has let go of its snapshot ends, and keeps its turn in this round.
+    fn resume(&mut self, now: Duration) -> Vec<Envelope> {
+        let peers = Vec::from_iter(self.current.keys().copied());
+        let resume = |peer| {
+            let (since, took) = self.current[&peer].yielding?;
+            (self.rivals_progress(peer).unwrap_or(since).max(since) + took * 2 <= now)
+                .then_some(())?;
+            let mut download =
+                self.current.remove(&peer).filter(|_| now < since + UNFINISHED_IDLE)?;
+            (download.yielding, download.coming, download.asked.1) = (None, Some(now), now);
+            let question = PeerMessage::WantChunk(download.asked.0);
+            self.current.insert(peer, download);
+            Some(Envelope::to_peer(peer, question))
+        };
+        peers.into_iter().filter_map(resume).collect()
     }
 
     fn refuse(&mut self, decisions: Range<u64>, now: Duration) {
@@ -188,16 +226,20 @@ impl Synchronizer {
     /// Ends tries that are over their time, and repeats questions that have gone unanswered.
     pub fn tend_download(&mut self, host: &Host, post: &Post) -> Vec<Envelope> {
         let now = host.clock.elapsed();
-        let (patience, mut late, mut repeats) = (self.downloads.patience(), Vec::new(), Vec::new());
+        let (patience, mut late) = (self.downloads.patience(), Vec::new());
         if !self.is_fetching() {
             self.downloads = Downloads::default();
         }
-        for (&peer, Download { deadline, asked: (request, when), window, looked, .. }) in
-            &mut self.downloads.current
-        {
+        let mut repeats = self.downloads.resume(now);
+        for (&peer, download) in &mut self.downloads.current {
+            let Download { deadline, asked: (request, when), window, looked, coming, .. } =
+                download;
             let since = now - mem::replace(looked, now);
             window.look(|it| post.arriving(it), now);
-            if window.is_arriving(host.me.shard.replica(peer), now) {
+            if download.yielding.is_some() {
+                *deadline += since;
+            } else if window.is_arriving(host.me.shard.replica(peer), now) {
+                coming.get_or_insert(now);
                 (*deadline, *when) = (*deadline + since, now);
             } else if *deadline <= now {
                 late.push(peer);
@@ -241,6 +283,9 @@ impl Synchronizer {
                 asked: (start, now),
                 window,
                 looked: now,
+                coming: None,
+                yielding: None,
+                progress: None,
                 certified: None,
                 bytes: Vec::new(),
             },
@@ -309,12 +354,20 @@ impl Synchronizer {
         // A list that grew by doubling would briefly be there twice.
         let rest = (chunk.total_bytes as usize).saturating_sub(download.bytes.len());
         download.bytes.try_reserve(rest).ok()?;
+        let is_whole = chunk.bytes.len() >= CHUNK_BYTES;
         download.bytes.extend(chunk.bytes);
 
         let offset = download.bytes.len() as u64;
         if offset < chunk.total_bytes {
             let next = ChunkRequest::Continue { height: header.height, offset };
-            download.asked = (next, host.clock.elapsed());
+            let now = host.clock.elapsed();
+            download.asked = (next, now);
+            download.progress = is_whole.then_some((chunk.total_bytes - offset, now));
+            let began = download.coming.replace(now).unwrap_or(now);
+            if self.downloads.rivals_progress(peer) > Some(began) {
+                self.downloads.current.get_mut(&peer)?.yielding = Some((now, now - began));
+                return Some(Sequel::Nothing);
+            }
             return Some(Sequel::Ask(next));
         }
         let room_bytes = usual_room(download.bytes.len()) << self.downloads.doublings;

@@ -31,7 +31,7 @@ const FRESH_MAKINGS: u32 = 8;
 pub(super) const IDLE: Duration = Duration::from_secs(2);
 
 /// The same while it has more chunks. One may take so long on a narrow line that others share.
-const UNFINISHED_IDLE: Duration = Duration::from_secs(15);
+pub(super) const UNFINISHED_IDLE: Duration = Duration::from_secs(15);
 
 /// Each asker's snapshot, and until when it is kept.
 #[derive(Default)]

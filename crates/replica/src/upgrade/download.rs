@@ -2,7 +2,7 @@
 //!
 //! A handover can only be checked when it is whole, so a liar could send one that is slow or has no
 //! end. Peers are therefore tried in turn, each within a budget of time and bytes. The budgets double
-//! once more peers have failed than can be faulty.
+//! once more peers have failed than can be faulty. A part that is arriving is not asked for again.
 
 use std::time::Duration;
 
@@ -49,9 +49,17 @@ impl Try {
 
 impl Download {
     /// Repeats the open question if that is due, or turns to the next peer that offers a handover.
-    pub fn tick(&mut self, offers: &[Option<Offer>; REPLICAS], now: Duration) -> Option<Envelope> {
+    pub fn tick(
+        &mut self,
+        offers: &[Option<Offer>; REPLICAS],
+        is_arriving: impl Fn(u8) -> bool,
+        now: Duration,
+    ) -> Option<Envelope> {
         self.current.take_if(|it| it.began + it.budget <= now);
         if let Some(current) = &mut self.current {
+            if is_arriving(self.peer) {
+                current.asked = now;
+            }
             let is_due = current.asked + current.budget / REPEATS <= now;
             return is_due.then(|| current.ask(self.peer, now));
         }

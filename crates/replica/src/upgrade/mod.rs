@@ -220,7 +220,8 @@ impl Upgrade<'_> {
         let has_waited = self.ask_witnesses(now);
         self.voting.tick(has_waited, self.latest.as_ref(), &self.chain, now);
         if self.sound_ending().is_some() {
-            self.post.deliver(self.download.tick(&self.offers, now));
+            let is_arriving = |peer| self.post.arriving(self.host.me.shard.replica(peer)) > 0;
+            self.post.deliver(self.download.tick(&self.offers, is_arriving, now));
         }
         Ok(())
     }

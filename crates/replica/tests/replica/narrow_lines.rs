@@ -5,7 +5,7 @@ use std::{sync::Arc, time::Duration};
 use tallyport_net::{Event, Peer};
 use tallyport_protocol::{
     Block, Certified, Inputs, Verified, encode,
-    wire::{Chunk, ChunkRequest, ToClient, ToReplica},
+    wire::{CHUNK_BYTES, Chunk, ChunkRequest, ToClient, ToReplica},
 };
 use tallyport_replica::messages::PeerMessage;
 use tokio::time::{Instant, sleep_until};
@@ -104,4 +104,43 @@ async fn a_snapshot_whose_chunks_each_outlast_the_budget_is_fetched_at_the_first
     // Three tries share the line.
     stage.play(ANSWER_TIME * 3 * CHUNKS as u32, peers).await;
     assert_eq!(tip(&mut stage).await, Some(certified));
+}
+
+/// Has every peer offer a snapshot of whole chunks, which never ends, over the one line. Returns how many each is asked for.
+async fn chunks_asked(time: Duration, is_stalled: impl Fn(u64) -> bool) -> Vec<usize> {
+    let mut stage = Stage::new().await;
+    let ((certified, _), mut send) = (first_block(&stage), line(&stage));
+    let (mut asked, arrivals, mut stalled) = (vec![0; 7], stage.arrivals.clone(), None);
+    let peers = |peer: u8, question| {
+        let offset = match question {
+            PeerMessage::WantChain(0) => return Some(PeerMessage::Pruned),
+            PeerMessage::WantChunk(ChunkRequest::Start { .. }) => 0,
+            PeerMessage::WantChunk(ChunkRequest::Continue { offset, .. }) => offset,
+            _ => return None,
+        };
+        asked[usize::from(peer)] += 1;
+        if is_stalled(offset / CHUNK_BYTES as u64) && *stalled.get_or_insert(peer) == peer {
+            arrivals.lock().unwrap()[usize::from(peer)] = Some(Instant::now() + time);
+            return None;
+        }
+        let (certified, bytes) = (certified.clone(), vec![0; CHUNK_BYTES]);
+        let chunk = Chunk { certified, total_bytes: 60 << 20, offset, bytes };
+        send(peer, PeerMessage::Chunk(Some(Box::new(chunk))));
+        None
+    };
+    stage.play(time, peers).await;
+    asked.sort_unstable_by(|a, b| b.cmp(a));
+    asked
+}
+
+#[tokio::test(start_paused = true)]
+async fn only_one_try_at_a_snapshot_goes_on_while_it_is_as_quick_as_the_others() {
+    let asked = chunks_asked(ANSWER_TIME * 30, |_| false).await;
+    assert!(asked[0] >= 26, "{asked:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn another_takes_over_when_that_one_begins_to_trickle() {
+    let asked = chunks_asked(ANSWER_TIME * 30, |chunk| chunk == 5).await;
+    assert!(asked[0] >= 12, "{asked:?}");
 }

@@ -97,3 +97,15 @@ async fn replicas_of_formats_2_and_3_are_asked_for_no_trail() {
         assert_eq!(stage.heard_after(0).await.by(|it| matches!(it, ToReplica::Trail(..))), []);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_trail_that_is_arriving_is_not_read_again_by_number() {
+    let stage = Stage::new();
+    let books = Arc::new(Books::new(&stage, hourly));
+    let replicas = books.clone();
+    stage.script(move |_, it| replicas.answer(it).filter(|it| !matches!(it, ToClient::Trail(..))));
+    HOME.replicas().for_each(|it| stage.trickle(it, Duration::from_secs(60)));
+    let reading = books.cost(&stage, in_order(Order::NewestFirst));
+    assert!(tokio::time::timeout(Duration::from_secs(3), reading).await.is_err());
+    assert_eq!(stage.heard_after(0).await.by(|it| matches!(it, ToReplica::Trail(..))).len(), 1);
+}
