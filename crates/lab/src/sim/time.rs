@@ -2,7 +2,9 @@
 //! commonware's deterministic runtime.
 
 use std::{
-    array, fmt,
+    array,
+    cell::Cell,
+    fmt,
     sync::{
         Arc,
         atomic::{AtomicI64, Ordering::Relaxed},
@@ -101,6 +103,15 @@ impl FormatTime for Time {
     }
 }
 
+thread_local! {
+    static LEGS: Cell<u64> = const { Cell::new(0) };
+}
+
+/// How many legs the processes on this thread have told their [`HostClock`]s of.
+pub fn legs_executed() -> u64 {
+    LEGS.get()
+}
+
 /// Time as one process sees it.
 pub struct HostClock {
     time: Time,
@@ -110,6 +121,10 @@ pub struct HostClock {
 }
 
 impl Clock for HostClock {
+    fn worked(&self, legs: u32, _signatures: usize) {
+        LEGS.set(LEGS.get() + u64::from(legs));
+    }
+
     fn unix_ms(&self) -> u64 {
         self.time.date_ms(self.host)
     }
