@@ -57,6 +57,8 @@ pub struct State {
     worked: [Duration; REPLICAS],
     /// About how long a replica waits for a core, whenever it has something to do.
     pub core_wait: Duration,
+    /// Until when each replica stands still.
+    pub stalled_until: [Option<tokio::time::Instant>; REPLICAS],
     /// Nothing reaches these, or comes from them.
     pub cut_off: Vec<u8>,
     /// What has been sent to each replica of the other shard.
