@@ -36,6 +36,8 @@ It needs only faketime. Its `OLD_BIN` has the binaries of 76339acc, and its `CON
 
 `clients/stalls.py` stops gateways or replicas again and again during a run of the lab, and says what was refused.
 
-`machines/` is no test of a bug. It made [the runs that say where the time goes](../runs/the-time-of-the-main-job.md), and each of its scripts says what it needs.
+`machines/` is no test of a bug. It made [the runs that say where the time goes](../runs/the-time-of-the-main-job.md), and each of its scripts says what it needs. `machines/rehearse.sh` plays `apart.sh` small on one machine.
+
+`tail/` has the ideal run and the rig of [the tail between sites](../decisions/the-tail-between-sites.md).
 
 `large/comeback.py` is none either. It times [a large replica's return](../decisions/a-large-replica-comes-back.md), and needs Go.

@@ -104,6 +104,15 @@ async fn players_pool_the_cooperatives_that_are_not_among_the_busiest() {
     assert!((all / 4..all).contains(&called), "{called} of {all}");
 }
 
+#[tokio::test]
+async fn callers_check_every_receipt_of_gateways_that_another_process_runs() {
+    let report = play_through_gateways(APART).await;
+    assert_eq!(report["gateways"]["count"], 0);
+    assert_eq!(report["gateways"]["receipts_verified"], report["transfers"]);
+}
+
+const APART: &str = "--gateways --only callers";
+
 /// Two players have four cooperatives, some of which pay together. None of their transfers may fail.
 async fn play_through_gateways(flags: &str) -> Value {
     let scratch = tempfile::tempdir().unwrap();
@@ -115,18 +124,28 @@ async fn play_through_gateways(flags: &str) -> Value {
     replicas.wait_ready(Duration::from_secs(120), |_| {}).await.unwrap();
 
     let start_at = SystemTime::now().duration_since(UNIX_EPOCH).unwrap().as_secs() + LEAD_S;
-    let players = [0, 1].map(|index| {
+    let line = |index, flags: &str, out| {
         let traffic = format!("--workload clearing --rate 200 --seconds 3 --start-at {start_at}");
         let gateways = format!("{flags} --gateway-port {}", doors.first());
-        let share = format!("--share {index}/2 --hosts 127.0.0.2,127.0.0.3 --out part-{index}");
-        start(path, &format!("lab play --dir network {traffic} {gateways} {share}"))
-    });
+        let share = format!("--share {index}/2 --hosts 127.0.0.2,127.0.0.3 --out {out}-{index}");
+        format!("play --dir network {traffic} {gateways} {share}")
+    };
+    let serve = |index| {
+        let (line, mut lab) = (
+            line(index, "--gateways --only gateways", "served"),
+            tokio::process::Command::new(LAB),
+        );
+        lab.args(line.split(' ')).current_dir(path).kill_on_drop(true).spawn().unwrap()
+    };
+    let _servers = (flags == APART).then(|| [0, 1].map(serve));
+    let players = [0, 1].map(|index| start(path, &format!("lab {}", line(index, flags, "part"))));
     players.into_iter().for_each(|player| drop(finish(player, 0)));
     finish(start(path, "lab merge --dir network --out out part-*"), 0);
     let report = fs::read_to_string(path.join("out/report.json")).unwrap();
     let report: Value = serde_json::from_str(&report).unwrap();
     assert_eq!(report["failed_share"], 0.0);
-    assert!(report["gateway_cpu_us_per_transfer"].as_f64() > Some(0.0), "{report}");
+    let is_metered = report["gateway_cpu_us_per_transfer"].as_f64() > Some(0.0);
+    assert_eq!(is_metered, flags != APART, "{report}");
     let Evidence { trace, .. } = Evidence::read(&path.join("out")).unwrap();
     let mut transfers = (0..trace.operations().len() as u32).filter_map(|op| trace.transfer(op));
     assert!(transfers.any(|(_, transfer)| transfer.debits.len() > 1));

@@ -52,6 +52,8 @@ pub struct GatewayUsage {
 /// Gateways. When this is dropped they are gone.
 pub struct Fleet {
     gateways: Vec<Gateway>,
+    /// Those that another machine runs. They are held to their word, and are not metered.
+    remote: Directory,
     _ports: Option<Ports>,
 }
 
@@ -77,13 +79,22 @@ impl Fleet {
         let launcher =
             Launcher { subject, root: out.join("gateways"), ip: Ipv4Addr::LOCALHOST.into() };
         let places = served.into_iter().zip(ports.first()..);
-        Ok(Self { gateways: launch(&launcher, places)?, _ports: Some(ports) })
+        Ok(Self {
+            gateways: launch(&launcher, places)?,
+            remote: Directory::new(),
+            _ports: Some(ports),
+        })
     }
 
     /// A gateway for each of these cooperatives, on the port that goes with it.
     pub fn at(launcher: &Launcher, places: impl Iterator<Item = (u32, u16)>) -> Result<Self> {
         let places = places.map(|(cooperative, port)| (vec![cooperative], port));
-        Ok(Self { gateways: launch(launcher, places)?, _ports: None })
+        Ok(Self { gateways: launch(launcher, places)?, remote: Directory::new(), _ports: None })
+    }
+
+    /// The gateways that other machines run.
+    pub fn elsewhere(remote: Directory) -> Self {
+        Self { gateways: Vec::new(), remote, _ports: None }
     }
 
     pub fn gateways(&self) -> &[Gateway] {
@@ -91,7 +102,7 @@ impl Fleet {
     }
 
     pub fn directory(&self) -> Directory {
-        let mut directory = Directory::new();
+        let mut directory = self.remote.clone();
         for (cooperative, address) in self.gateways.iter().flat_map(|it| &it.addresses) {
             directory.entry(*cooperative).or_default().push(address.clone());
         }

@@ -1,8 +1,8 @@
-//! A player whose cooperatives have gateways, on its own machine.
+//! A player whose cooperatives have gateways, on its own machine or on one that [only serves them](serve).
 
-use std::{net::Ipv4Addr, path::Path, time::Duration};
+use std::{convert::Infallible, net::Ipv4Addr, path::Path, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use futures::{FutureExt, future::LocalBoxFuture};
 use tallyport_protocol::CooperativeId;
 use tokio::time::{sleep, sleep_until, timeout_at};
@@ -47,6 +47,9 @@ pub struct Gateways {
     /// on every interface
     #[arg(long, value_name = "HOST,…", value_delimiter = ',', requires = "gateways")]
     hosts: Vec<String>,
+    /// Be only this half of the share's player, so that each half has a machine. The gateways run until they are stopped
+    #[arg(long, value_enum, requires = "hosts", conflicts_with_all = ["busiest", "giant_gateways"])]
+    only: Option<Half>,
     /// Cooperative C's gateway listens on this port plus C
     #[arg(long, value_name = "FIRST", default_value_t = 8400, requires = "gateways")]
     gateway_port: u16,
@@ -57,7 +60,17 @@ pub struct Gateways {
     receipts: Sampling,
 }
 
+#[derive(Clone, Copy, Debug, PartialEq, Eq, clap::ValueEnum)]
+enum Half {
+    Gateways,
+    Callers,
+}
+
 impl Gateways {
+    pub(super) fn lack_callers(&self) -> bool {
+        self.only == Some(Half::Gateways)
+    }
+
     pub(super) fn are_used(&self) -> bool {
         self.gateways
     }
@@ -67,11 +80,63 @@ impl Gateways {
         if self.gateways { self.busiest.unwrap_or(usize::MAX) } else { 0 }
     }
 
+    /// How many each of a player's cooperatives has.
+    fn copies(&self, dealt: &Dealt) -> u32 {
+        if dealt.is_of_one() { self.giant_gateways.into() } else { 1 }
+    }
+
     pub(super) fn check(&self, Share { count, .. }: Share) -> Result<()> {
         let is_whole = self.hosts.is_empty() || self.hosts.len() == usize::from(count);
         ensure!(is_whole, "--hosts needs a name for each of the {count} shares");
         Ok(())
     }
+}
+
+/// Starts a share's gateways in a folder beside the part, unless another machine does. Returns them, and where all players' are.
+fn launch(
+    subject: &Subject,
+    gateways @ Gateways { hosts, only, gateway_port, .. }: &Gateways,
+    dealt: &Dealt,
+    part: &Path,
+) -> Result<(Fleet, Directory)> {
+    let (size, copies) = (subject.size()?, gateways.copies(dealt));
+    let ports = size.cooperatives.saturating_mul(copies);
+    let has_ports = ports <= (u16::MAX - gateway_port).into();
+    ensure!(has_ports, "there are not {ports} ports from {gateway_port} on");
+    let port = |cooperative: u32| gateway_port + cooperative as u16;
+    let ip = if hosts.is_empty() { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
+    // Its name does not begin with the part's, so that `part-*` is still only parts.
+    let name = part.file_name().context("the part has no name")?.display();
+    let root = part.with_file_name(format!("gateways-of-{name}"));
+    let launcher = Launcher { subject, root, ip: ip.into() };
+
+    let mut directory = Directory::new();
+    for &cooperative in &dealt.served {
+        let host = hosts.get(dealt.seating.host_of(cooperative)).map_or("127.0.0.1", |it| it);
+        let address = launcher.address(cooperative, host, port(cooperative))?;
+        directory.insert(cooperative, vec![address]);
+    }
+    let places = |&own: &u32| (0..copies).map(move |it| (own, port(own + it * size.cooperatives)));
+    let fleet = match only {
+        Some(Half::Callers) => Fleet::elsewhere(directory.clone()),
+        _ => Fleet::at(&launcher, dealt.loads.keys().flat_map(places))?,
+    };
+    directory.extend(fleet.directory());
+    Ok((fleet, directory))
+}
+
+/// Runs a share's gateways for the callers of another machine. It returns only if one of them fails.
+pub async fn serve(
+    subject: &Subject,
+    gateways: &Gateways,
+    dealt: &Dealt,
+    part: &Path,
+) -> Result<Infallible> {
+    let ((fleet, _), mut verdict) = (launch(subject, gateways, dealt, part)?, Verdict::default());
+    while fleet.check_alive(&mut verdict) {
+        sleep(Duration::from_secs(1)).await;
+    }
+    bail!("{verdict}")
 }
 
 /// A share's gateways, and the caller of them all.
@@ -85,36 +150,17 @@ pub struct Host<'a> {
 }
 
 impl<'a> Host<'a> {
-    /// Starts them in a folder beside the part, and returns shortly before the start, when they are warm.
+    /// Starts them, and returns shortly before the start, when they are warm.
     pub async fn start(
         subject: &'a Subject,
-        Gateways { hosts, giant_gateways, gateway_port, calls, receipts, .. }: &Gateways,
+        gateways: &Gateways,
         recipe: Recipe,
         dealt: &Dealt,
         part: &Path,
     ) -> Result<Self> {
-        let size = subject.size()?;
-        let copies = if dealt.is_of_one() { u32::from(*giant_gateways) } else { 1 };
-        let ports = size.cooperatives.saturating_mul(copies);
-        let has_ports = ports <= (u16::MAX - gateway_port).into();
-        ensure!(has_ports, "there are not {ports} ports from {gateway_port} on");
-        let port = |cooperative: u32| gateway_port + cooperative as u16;
-        let ip = if hosts.is_empty() { Ipv4Addr::LOCALHOST } else { Ipv4Addr::UNSPECIFIED };
-        // Its name does not begin with the part's, so that `part-*` is still only parts.
-        let name = part.file_name().context("the part has no name")?.display();
-        let root = part.with_file_name(format!("gateways-of-{name}"));
-        let launcher = Launcher { subject, root, ip: ip.into() };
-        let places =
-            |&own: &u32| (0..copies).map(move |it| (own, port(own + it * size.cooperatives)));
-        let fleet = Fleet::at(&launcher, dealt.loads.keys().flat_map(places))?;
-
-        let mut directory = Directory::new();
-        for &cooperative in &dealt.served {
-            let host = hosts.get(dealt.seating.host_of(cooperative)).map_or("127.0.0.1", |it| it);
-            let address = launcher.address(cooperative, host, port(cooperative))?;
-            directory.insert(cooperative, vec![address]);
-        }
-        directory.extend(fleet.directory());
+        let Gateways { calls, receipts, .. } = gateways;
+        let (size, copies) = (subject.size()?, gateways.copies(dealt));
+        let (fleet, directory) = launch(subject, gateways, dealt, part)?;
         let mut cosigner = None;
         if let Some(folder) = &subject.own {
             let pooled = (0..size.cooperatives).filter(|it| !dealt.served.contains(it));

@@ -20,7 +20,7 @@ use tokio::time::sleep_until;
 
 use super::{
     Gateways, Recipe, Share,
-    hosting::Host,
+    hosting::{Host, serve},
     instant_of,
     part::{Heading, Line, Writer},
 };
@@ -92,6 +92,10 @@ pub async fn play(
     progress("dealing");
     let heading = Heading { network, gateways: gateways.are_used(), size, recipe, share };
     let (mut part, dealt) = deal(heading, gateways.count(), out)?;
+    if gateways.lack_callers() {
+        progress(&format!("serving {} gateways", dealt.loads.len()));
+        match serve(subject, gateways, &dealt, out).await? {}
+    }
     let (own, mut pool, mut host) = (dealt.own, None, None);
     if !dealt.pooled.is_empty() {
         pool = Some(connect(subject, &dealt.pooled).await?);
