@@ -176,3 +176,20 @@ fn a_liars_proposal_for_a_distant_view_does_not_count_as_turns_lost() {
     let timed = timed_under(Trouble { faults: Some(Faults::Liars), ..Trouble::default() }, 20, 4.0);
     assert!(timed.lost_turns.values().sum::<u64>() < 1_000, "{:?}", timed.lost_turns);
 }
+
+#[test]
+fn each_setting_for_a_second_copy_sends_one_and_no_transfer_fails_among_liars() {
+    let counts = |set: &[&str]| {
+        let settings = Settings { set: set.iter().map(|it| it.parse().unwrap()).collect() };
+        let trouble = Trouble { faults: Some(Faults::Liars), ..Trouble::default() };
+        let among_liars = Conditions { settings: settings.clone(), trouble, ..Default::default() };
+        assert_eq!(timed_with(among_liars, 20, 3.0).latency_ms.failed, 0, "{set:?}");
+        let frames =
+            timed_with(Conditions { settings, ..Default::default() }, 20, 3.0).costs.frames;
+        let bytes = |class| frames[&class].values().map(|it| it.bytes).sum::<u64>() as f64;
+        (frames[&LinkClass::BetweenShards]["Slice"].count as f64, bytes(LinkClass::ToClient))
+    };
+    let (usual, paths, relays) =
+        (counts(&[]), counts(&["two_paths=true"]), counts(&["two_relays=true"]));
+    assert!(paths.0 > 1.5 * usual.0 && relays.1 > 1.5 * usual.1, "{usual:?} {paths:?} {relays:?}");
+}

@@ -209,6 +209,16 @@ pub struct Timing {
     /// may coalesce its wake-ups for them. With 0, it reads each at once, and its relay holds back no whole receipt.
     #[serde(default, skip_serializing_if = "is_default")]
     pub read_ahead_ms: u32,
+    /// Whether, between sites, each new frame also goes at once to the second proposer, and each new slice from a second sender.
+    /// In the simulator of rented machines that takes 5% off p99, for 10% more packets. It is off because real machines have not
+    /// shown that gain. Turn it on where cores and lines are spare, and yet processes stall. See `journal/decisions/the-tail-between-sites.md`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub two_paths: bool,
+    /// Whether a client always has two relays. In the simulator of rented machines that takes 3% off p99, for 8% more packets, and
+    /// a client gets every proof twice. It is off because real machines have not shown that gain. Turn it on where gateways have
+    /// cores to spare, and replicas stall. See `journal/decisions/the-tail-between-sites.md`.
+    #[serde(default, skip_serializing_if = "is_default")]
+    pub two_relays: bool,
 }
 
 fn is_default<T: Default + PartialEq>(value: &T) -> bool {
@@ -266,6 +276,8 @@ impl Timing {
             in_step: false,
             send_ahead_ms: 0,
             read_ahead_ms: 0,
+            two_paths: false,
+            two_relays: false,
         };
         timing.with_block_interval((u32::from(shards) * 3 / 2).clamp(15, 200))
     }

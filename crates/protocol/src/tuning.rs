@@ -79,6 +79,8 @@ impl Pacing {
             heartbeat_ms,
             leader_timeout_ms: within("leader_timeout_ms", self.leader_timeout_ms, timeouts)?,
             clock_tolerance_ms: timing.clock_tolerance_ms,
+            two_paths: timing.two_paths,
+            two_relays: timing.two_relays,
             ..Timing::for_round_trip(1, round_trip_ms as u16).with_block_interval(block_interval_ms)
         };
         Ok(())

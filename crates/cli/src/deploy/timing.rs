@@ -51,6 +51,8 @@ fn nearest_accepted(shards: u16, timing: &Timing) -> Timing {
         least_legs_per_s: timing.least_legs_per_s,
         send_ahead_ms: timing.send_ahead_ms.clamp(least_ahead_ms, furthest.send_ahead_ms),
         read_ahead_ms: timing.read_ahead_ms.min(furthest.read_ahead_ms),
+        two_paths: timing.two_paths,
+        two_relays: timing.two_relays,
         ..usual
     }
 }

@@ -378,13 +378,15 @@ impl Batcher {
             depot.routes.outbox.ask_for_news(to, network);
         }
 
-        let [mut wanted, mut spares, mut cancellations, mut co_paid] = Default::default();
+        let [mut wanted, mut spares, mut cancellations, mut co_paid, mut twins] =
+            Default::default();
+        let second = depot.routes.second_path(now, to);
         let boards = |trip: &mut Trip| {
             let is_due = trip.copies.last().is_some_and(|&from| from <= now);
             (takes_spares || is_due) && trip.sent.insert(to)
         };
         for mut trip in Vec::from_iter(self.riding.extract_if(.., boards)) {
-            let Trip { attempt, copies, is_new, pause, .. } = &mut trip;
+            let Trip { attempt, copies, is_new, pause, sent } = &mut trip;
             attempt.keep_only(network, |id| depot.waits.needs_home(id));
             let is_spare =
                 copies.pop().is_some_and(|from| at.max(now) < from) && attempt.place.is_some();
@@ -393,6 +395,10 @@ impl Batcher {
                 // A renewal is most likely for a queue, which more copies would only lengthen.
                 let more = if mem::take(is_new) { &late[..] } else { &late[..1] };
                 *copies = more.iter().rev().copied().collect();
+                if !is_renewed && second.is_some_and(|it| sent.insert(it)) {
+                    copies.pop();
+                    Vec::push(&mut twins, attempt.frame.clone());
+                }
                 if attempt.frame.requests().any(|it| !it.signatures.is_empty()) {
                     Vec::push(&mut co_paid, attempt.frame.clone());
                 }
@@ -414,6 +420,9 @@ impl Batcher {
         depot.routes.outbox.send_frames(to, spares, ToReplica::SpareFrames);
         depot.routes.outbox.send_frames(to, wanted, ToReplica::Frames);
         depot.routes.outbox.send_frames(to, cancellations, ToReplica::Withdrawals);
+        if let Some(second) = second {
+            depot.routes.outbox.send_frames(second, twins, ToReplica::SpareFrames);
+        }
         if !co_paid.is_empty()
             && let Some(awake) = depot.routes.awake(now, self.home)
         {
