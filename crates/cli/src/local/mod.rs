@@ -49,6 +49,10 @@ const CROWD: usize = 4;
 /// How long a replica has to obey a signal. A sync to a busy disk cannot be interrupted.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 
+/// For how many milliseconds a replica's allocator keeps freed memory. At its usual second, whatever a replica
+/// needs only now and then, such as for a segment, is given to the kernel and faulted in again each time.
+pub const PURGE_DELAY: (&str, &str) = ("MIMALLOC_PURGE_DELAY", "10000");
+
 /// The replicas of the network in one folder.
 #[derive(Debug)]
 pub struct LocalNetwork {
@@ -254,6 +258,7 @@ impl LocalNetwork {
             self.stand_ins.lock().get(&id).cloned().unwrap_or_else(usual);
         let mut command = Command::new(&program);
         command.args(arguments).arg(replica);
+        command.envs(std::env::var_os(PURGE_DELAY.0).is_none().then_some(PURGE_DELAY));
         match &self.ownership {
             Some(owner) => command.arg("--exit-with-stdin").stdin(owner.lifeline.0.try_clone()?),
             None => command.stdin(Stdio::null()),

@@ -18,6 +18,7 @@ use std::{
 
 use anyhow::Result;
 use borsh::BorshDeserializeBounded;
+use futures::future::BoxFuture;
 use tallyport::ports::Ports;
 use tallyport_net::{Event, Peer};
 use tallyport_protocol::{Network, ReplicaId, encode};
@@ -50,27 +51,27 @@ impl Twin {
         Ok(Self { child: command.stdin(Stdio::piped()).spawn()?, _port: port })
     }
 
-    /// Copies to the twin what these parts hear from their shard. Must be called inside a runtime.
-    pub fn confide<L>(&mut self, parts: &mut Parts<L>) {
+    /// Copies to the twin what these parts hear from their shard, while the returned [`Tap`] is polled.
+    pub fn confide<L>(&mut self, parts: &mut Parts<L>) -> Tap {
         let mut pipe = self.child.stdin.take().expect("it was piped");
         let (copies, mut waiting) = mpsc::channel::<Vec<u8>>(EVENTS);
         thread::spawn(move || {
             while waiting.blocking_recv().is_some_and(|copy| pipe.write_all(&copy).is_ok()) {}
         });
         let shard = parts.id.shard;
-        tap(parts, move |event| match event {
+        let copy = move |event: &Event| match event {
             Event::Frame(Peer::Replica(from), frame) if from.shard == shard => {
                 _ = copies.try_send(encode(&(from, &frame[..])));
             }
             _ => {}
-        });
+        };
+        tap(parts, copy).1
     }
 }
 
-/// Gives a twin's parts what the first process confides, and exits when that has gone. Must be
-/// called inside a runtime.
-pub fn overhear<L>(parts: &mut Parts<L>) {
-    let heard = tap(parts, |_| {});
+/// Gives a twin's parts what the first process confides, and exits when that has gone.
+pub fn overhear<L>(parts: &mut Parts<L>) -> Tap {
+    let (heard, tap) = tap(parts, |_| {});
     thread::spawn(move || {
         let budget = &mut borsh::Budget::from_bytes(usize::MAX);
         while let Ok((from, frame)) =
@@ -80,19 +81,26 @@ pub fn overhear<L>(parts: &mut Parts<L>) {
         }
         process::exit(1)
     });
+    tap
 }
 
+/// Passes a replica's events on to it, and must be polled for as long as that runs.
+pub type Tap = BoxFuture<'static, ()>;
+
 /// Shows `look` each event on its way to the replica, and returns a way to add more.
-fn tap<L>(parts: &mut Parts<L>, look: impl Fn(&Event) + Send + 'static) -> mpsc::Sender<Event> {
+fn tap<L>(
+    parts: &mut Parts<L>,
+    look: impl Fn(&Event) + Send + 'static,
+) -> (mpsc::Sender<Event>, Tap) {
     let (heard, tapped) = mpsc::channel(EVENTS);
     let (mut events, sender) = (mem::replace(&mut parts.events, tapped.into()), heard.clone());
-    tokio::spawn(async move {
+    let tap = async move {
         while let Some(event) = events.recv().await {
             look(&event);
             _ = sender.send(event).await;
         }
-    });
-    heard
+    };
+    (heard, Box::pin(tap))
 }
 
 impl Drop for Twin {

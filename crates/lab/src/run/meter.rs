@@ -6,6 +6,7 @@ use procfs::{CurrentSI, KernelStats, process::Process};
 use serde::{Deserialize, Serialize};
 
 use super::census;
+use crate::puppet;
 
 /// What was spent from the first operation to the last answer.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -16,6 +17,9 @@ pub struct Usage {
     pub replica_cpu_s: f64,
     /// How many cores that kept busy.
     pub replica_cores_busy: f64,
+    /// How many of those cores the replicas that the lab plays itself took, such as its liars.
+    #[serde(default)]
+    pub puppet_cores_busy: f64,
     /// The CPU time of the lab: its clients, with their signing and verifying.
     pub client_cpu_s: f64,
     /// The most memory that any replica process had resident since it started.
@@ -42,6 +46,7 @@ struct Sample {
     bytes_written: u64,
     writes: u64,
     peak_rss_kib: u64,
+    is_puppet: bool,
 }
 
 impl Sample {
@@ -55,6 +60,7 @@ impl Sample {
             bytes_written,
             writes,
             peak_rss_kib: process.status().ok()?.vmhwm?,
+            is_puppet: process.cmdline().ok()?.get(1).is_some_and(|it| it == puppet::COMMAND),
         })
     }
 }
@@ -109,10 +115,12 @@ impl<'a> Meter<'a> {
         };
         let peak_rss_kib = samples.values().map(|(_, last)| last.peak_rss_kib).max();
         let replica_cpu_s = seconds(spent(|sample| sample.cpu_ticks));
+        let puppet_cpu_s = seconds(spent(|it| it.cpu_ticks * u64::from(it.is_puppet)));
         Usage {
             load_window_s,
             replica_cpu_s,
             replica_cores_busy: replica_cpu_s / load_window_s,
+            puppet_cores_busy: puppet_cpu_s / load_window_s,
             client_cpu_s: seconds(own_ticks.saturating_sub(self.own_ticks)),
             replica_rss_mb_max: peak_rss_kib.unwrap_or(0) as f64 * 1024.0 / 1e6,
             replica_bytes_written: spent(|sample| sample.bytes_written),

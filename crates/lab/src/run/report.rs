@@ -218,6 +218,13 @@ impl fmt::Display for Report {
             self.clients,
             usage.replica_rss_mb_max
         )?;
+        if usage.puppet_cores_busy > 0.0 {
+            let Usage { puppet_cores_busy: puppets, replica_cores_busy: all, .. } = usage;
+            writeln!(
+                f,
+                "            the lab's own replicas took {puppets:.1} of those {all:.1} cores"
+            )?;
+        }
         writeln!(
             f,
             "machine     {:.1} of {} cores busy and {:.1} stolen, {:.1} MB/s written, {blocks}\

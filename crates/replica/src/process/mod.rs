@@ -39,7 +39,7 @@ use self::{marker_file::MarkerFile, monitor::Monitor};
 use crate::{
     Error, Honest, Limits, OpeningFile, Parts, Probes,
     backup::{Installer, Purpose},
-    format, serve,
+    format,
     storage::format_1::disk::needs_upgrade,
 };
 
@@ -219,12 +219,9 @@ impl Folder {
         open_store(&self.archive).map_err(|why| bad_file(&self.path.join("replica.toml"), why))
     }
 
-    /// Runs until SIGINT or SIGTERM, with whatever `adapt` makes of the usual parts. It is called
-    /// inside the runtime. A stop waits at most 2 s for the store, and saves nothing else.
-    pub fn run<L: Links>(
-        self,
-        adapt: impl FnOnce(Parts<TcpLinks>) -> Parts<L>,
-    ) -> Result<(), Error> {
+    /// Gives the usual parts to [`serve`](crate::serve) or its like, and runs that on this thread until SIGINT or
+    /// SIGTERM. A stop waits at most 2 s for the store, and saves nothing else.
+    pub fn run(self, serve: impl AsyncFnOnce(Parts<TcpLinks>) -> Error) -> Result<(), Error> {
         let store = self.store()?;
         let Self { path, network, id, key, opening, mut whereabouts, monitor, limits, .. } = self;
         let monitor = monitor.unwrap_or_else(|| monitor_beside(&whereabouts.address));
@@ -250,7 +247,7 @@ impl Folder {
             let is_making_room = probes.is_making_room();
             let (mut signalled, stop) = (errands.spawn(first_of(signals)), probes.stopper());
             errands.spawn(Monitor { me: id, asker, is_making_room }.run(monitor));
-            let replica = serve(adapt(Parts {
+            let replica = serve(Parts {
                 network,
                 id,
                 opening,
@@ -267,7 +264,7 @@ impl Folder {
                 background: Some(background.handle().clone()),
                 clock: Arc::new(reactor.clock()),
                 seed: rand::random(),
-            }));
+            });
             reactor.run(async {
                 let mut replica = pin!(AssertUnwindSafe(replica).catch_unwind());
                 tokio::select! {

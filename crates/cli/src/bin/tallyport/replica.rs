@@ -3,19 +3,15 @@
 use std::{env, io, os::unix::process::CommandExt, path::PathBuf, process, thread};
 
 use anyhow::Result;
-use tallyport::{deploy::party, folder::news};
+use tallyport::{deploy::party, folder::news, local::PURGE_DELAY};
 use tallyport_protocol::LiveNetwork;
-use tallyport_replica::{Error, Folder};
+use tallyport_replica::{Error, Folder, serve};
 
 use crate::{
     answer::{Answer, Verdict},
     logging,
     restart::this_process,
 };
-
-/// For how many milliseconds the allocator keeps freed memory. At its usual second, whatever a replica
-/// needs only now and then, such as for a segment, is given to the kernel and faulted in again each time.
-const PURGE_DELAY: (&str, &str) = ("MIMALLOC_PURGE_DELAY", "10000");
 
 /// The id of the argument that names the replica's folder.
 pub const FOLDER: &str = "replica_folder";
@@ -48,7 +44,7 @@ pub fn run(args: &Args) -> Result<Answer> {
         let network = LiveNetwork::from(folder.network.clone());
         news::ask_peers(&network, folder.id.shard);
         folder.whereabouts.follow(&network);
-        folder.run(|parts| parts)
+        folder.run(serve)
     });
     drop(renewal);
     if matches!(ended, Err(Error::HasRoomAgain(_))) {
