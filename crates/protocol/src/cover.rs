@@ -86,7 +86,7 @@ impl Cover {
     /// Adds a member under the numbering in which it joins the most others, which is plain if they tie.
     /// So no cooperative declares its check digits, and one may mix numberings.
     fn add(&mut self, member: u64) {
-        if self.contains(member) {
+        if self.prolong(member) || self.contains(member) {
             return;
         }
         let joined = |&(numbering, serial): &(Numbering, u64)| {
@@ -105,6 +105,16 @@ impl Cover {
             }
         }
         self.runs[numbering as usize].add(serial);
+    }
+
+    /// A shortcut for members that are numbered in order, of which a start from genesis adds millions. If all runs
+    /// are plain, another numbering joins two members at most, so the last run wins once it has two.
+    fn prolong(&mut self, member: u64) -> bool {
+        let [plain, checked @ ..] = &mut self.runs;
+        let last_run = plain.0.last_mut().filter(|_| checked.iter().all(|it| it.0.is_empty()));
+        let is_next =
+            |run: &&mut Run| run.first < run.last && run.last.checked_add(1) == Some(member);
+        last_run.filter(is_next).map(|run| run.last = member).is_some()
     }
 
     /// The member with this serial number, if it is here and has joined no other.

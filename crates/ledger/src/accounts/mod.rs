@@ -96,7 +96,7 @@ fn locate(address: u64) -> (usize, u32) {
 impl Table {
     /// Hashes whole registers.
     pub fn new(registers: Vec<Register>) -> Self {
-        let page_trees = Forest::new(registers.iter().map(|it| Page::leaves(it.pages())));
+        let page_trees = Forest::new(registers.iter().map(Register::leaves));
         let parts = registers.iter().map(|it| (it.index(), it.account_count(), it.total()));
         let table = Self::without_registers(page_trees, parts);
         Self { registers, ..table }

@@ -3,7 +3,7 @@
 use std::{collections::BTreeMap, hint::black_box, sync::Arc};
 
 use tallyport_protocol::{
-    Account, AccountStatus, Amount, EncodedPage, EntryLink, IndexPage, PAGE_ACCOUNTS, Page,
+    Account, AccountStatus, Amount, Digest, EncodedPage, EntryLink, IndexPage, PAGE_ACCOUNTS, Page,
 };
 
 use super::{
@@ -37,6 +37,9 @@ const STATUSES: [AccountStatus; 5] = {
     [Unknown, Open, Frozen, Closed, Blocked]
 };
 const HAS_HOLD: u64 = 8;
+
+/// So many pages are encoded and hashed together. They fit the nearest cache.
+const PAGES_AT_ONCE: usize = 256;
 
 /// An account's [encoding](Account::to_bytes): its balance, what is held, and its last entry over its status.
 pub(super) type Words = [u64; 3];
@@ -147,6 +150,19 @@ impl Register {
         black_box(self.rows.get(row));
     }
 
+    /// The leaf of each page.
+    pub fn leaves(&self) -> Vec<Digest> {
+        let count = (self.rows.count() as usize).div_ceil(PAGE_ACCOUNTS);
+        let some = |first: usize| {
+            let numbers = first..count.min(first + PAGES_AT_ONCE);
+            Page::leaves_of_encoded(&Vec::from_iter(numbers.map(|it| self.encoded_page(it))))
+        };
+        let mut leaves = Vec::with_capacity(count);
+        leaves.extend((0..count).step_by(PAGES_AT_ONCE).flat_map(some));
+        leaves
+    }
+
+    #[cfg(test)]
     pub fn pages(&self) -> impl Iterator<Item = Page> {
         (0..(self.rows.count() as usize).div_ceil(PAGE_ACCOUNTS)).map(|number| self.page(number))
     }

@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use proptest::{collection::vec, prelude::*};
-use tallyport_protocol::{CooperativeId, Cover};
+use tallyport_protocol::{CooperativeId, Cover, encode};
 
 const OWNER: CooperativeId = CooperativeId(1);
 
@@ -77,4 +77,15 @@ proptest! {
         }
         prop_assert!((first..=first + 299).all(|it| cover.contains(it) == members.contains(&it)));
     }
+}
+
+/// Headers commit to covers, so every release must make the same one of the same members.
+#[test]
+fn members_in_order_make_the_cover_that_earlier_releases_made() {
+    let mut members = BTreeSet::from_iter((0..30_000).filter(|it| it % 1_009 > 2 || it % 5 == 0));
+    members.extend((3_000..3_100).map(with_luhn).chain(40_000..41_000));
+    members.extend((9_000..9_100).map(with_mod_97).chain(909_900..912_000));
+    members.extend(u64::MAX - 3..=u64::MAX);
+    let bytes = encode(&Cover::new(OWNER, members));
+    assert_eq!(blake3::hash(&bytes).to_hex()[..16].to_owned(), "8c720b8848f334ac");
 }

@@ -31,9 +31,7 @@ use std::sync::Arc;
 
 use borsh::{BorshDeserializeBounded, BorshSerialize};
 use tallyport_format_1 as format_1;
-use tallyport_protocol::{
-    AccountId, AccountStatus, CooperativeId, Cover, Domain, Network, ShardId,
-};
+use tallyport_protocol::{AccountStatus, CooperativeId, Cover, Domain, Network, ShardId};
 
 use self::{covers::Covers, giving::Given, lease::Lease, shared::SharedList};
 use crate::accounts::Table;
@@ -59,15 +57,11 @@ pub(crate) struct Standing {
 impl Standing {
     /// The state at genesis, when every account is on offer and no vote has been given.
     pub fn new(network: &Network, shard: ShardId, accounts: &Table) -> Self {
-        let residents = network.residents(shard);
-        let open = accounts
-            .iter(network.resident_slots(shard))
-            .filter(|(_, it)| it.status == AccountStatus::Open);
-        let (mut open, mut offer) = (open.map(|(id, _)| id).peekable(), Covers::default());
-        for &cooperative in residents {
-            let is_member = |id: &AccountId| id.cooperative == cooperative;
-            let members = std::iter::from_fn(|| Some(open.next_if(is_member)?.member));
-            offer.replace(Cover::new(cooperative, members).into());
+        let mut offer = Covers::default();
+        for (slot, cooperative) in network.resident_slots(shard) {
+            let members = accounts.registers()[slot].iter();
+            let open = members.filter(|(_, it)| it.status == AccountStatus::Open);
+            offer.replace(Cover::new(cooperative, open.map(|(member, _)| member)).into());
         }
         let (given, is_due, held, leases) = Default::default();
         let mut standing = Self { offer, given, is_due, held, leases };
