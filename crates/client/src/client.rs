@@ -23,7 +23,7 @@ use crate::{
     Balance, Clock, Config, Decided, Error, Heights, TokioClock,
     answers::Listing,
     clock::Moment,
-    core::{Answer, Core, Demand, Submission},
+    core::{Answer, Core, Demand, Nap, Submission},
     driver::{Driver, Shared},
     keeping::Keeping,
     pulse::Takings,
@@ -192,15 +192,27 @@ impl Client {
         self.shared.with_core(|core, now| core.lull(now))
     }
 
-    /// Blocks the thread for up to a [lull](Self::lull), or until a replica has sent something. Call it
-    /// only on the one thread that runs the client, when that has nothing else to do. It needs
-    /// [`Config::coalesces_wakeups`].
-    pub fn coalesce_wakeups(&self) {
-        if let Some(coalescer) = &self.coalescer
-            && !self.keeping.as_ref().is_some_and(|it| it.is_awaited())
-            && let Some(nap) = self.shared.with_core(|core, now| core.nap(now))
-        {
-            coalescer.wait_for(nap);
+    /// Says that the one thread which runs the client has nothing else to do, and returns how it may sleep.
+    /// After a deep nap, new requests are kept back until this is called again.
+    pub fn nap(&self, may_sleep: bool) -> Option<Nap> {
+        let awaits_keeper = self.keeping.as_ref().is_some_and(|it| it.is_awaited());
+        self.shared.with_core(|core, now| {
+            if core.end_round(now) {
+                _ = self.bell.try_send(());
+                return None;
+            }
+            may_sleep.then(|| core.nap(now, awaits_keeper))?
+        })
+    }
+
+    /// Blocks the thread for a [nap](Self::nap). It needs [`Config::coalesces_wakeups`].
+    pub fn coalesce_wakeups(&self, may_sleep: bool) {
+        let Some(coalescer) = &self.coalescer else { return };
+        match self.nap(may_sleep) {
+            None => {}
+            Some(Nap::Light(length)) => coalescer.wait_for(length),
+            Some(Nap::Deep(length)) => coalescer.sleep_for(length),
+            Some(Nap::UntilKept(length)) => self.keeping.iter().for_each(|it| it.block_for(length)),
         }
     }
 

@@ -35,7 +35,7 @@ pub struct Config {
     /// It is off because it blocks the caller's thread, so turn it on only where one thread runs the client and little else.
     /// See `journal/decisions/a-lone-gateway-by-default.md`.
     pub coalesces_wakeups: bool,
-    /// With up to this many calls open, the client is *quiet*. Only then does it coalesce its wake-ups, or on one site
+    /// With up to this many [recent](crate::RecentCalls) calls open, the client is *quiet*. Only then does it coalesce its wake-ups, or on one site
     /// keep its frames for the moment before a block. A busy thread would often miss that moment.
     pub quiet_calls: usize,
 }

@@ -36,6 +36,9 @@ pub trait Keeper: Debug + Send + Sync {
     /// Makes this durable, together with the network's amendments, or says why it could not.
     fn keep(self: Arc<Self>, seen: Seen) -> BoxFuture<'static, Result<(), String>>;
 
+    /// Blocks the thread until the write that is under way has woken its task, or for this long. It may return sooner.
+    fn block_for(&self, _patience: Duration) {}
+
     /// Whether it keeps only the shards of the client's cooperatives.
     fn keeps_only_homes(&self) -> bool {
         false
@@ -45,6 +48,7 @@ pub trait Keeper: Debug + Send + Sync {
 /// The answers' side.
 pub(crate) struct Keeping {
     source: Source,
+    keeper: Arc<dyn Keeper>,
     bell: mpsc::Sender<()>,
     written: watch::Receiver<Written>,
     waiting: AtomicUsize,
@@ -100,8 +104,9 @@ impl Keeping {
         let source = Source { sightings, network, only_homes: keeper.keeps_only_homes() };
         let ((ring, rung), (writing, written)) =
             (mpsc::channel(1), watch::channel(Written::default()));
-        let writer = Writer { source: source.clone(), keeper, bell: rung, written: writing };
-        (Self { source, bell: ring, written, waiting: 0.into() }.into(), writer)
+        let writer =
+            Writer { source: source.clone(), keeper: keeper.clone(), bell: rung, written: writing };
+        (Self { source, keeper, bell: ring, written, waiting: 0.into() }.into(), writer)
     }
 
     /// Resolves once all that has been seen so far is kept.
@@ -129,6 +134,11 @@ impl Keeping {
     /// Whether an answer waits, or has yet to learn that it need not.
     pub fn is_awaited(&self) -> bool {
         self.waiting.load(SeqCst) > 0
+    }
+
+    /// See [`Keeper::block_for`].
+    pub fn block_for(&self, patience: Duration) {
+        self.keeper.block_for(patience);
     }
 
     pub fn fault(&self) -> Option<String> {

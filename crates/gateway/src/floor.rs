@@ -19,20 +19,21 @@ use std::{
     os::unix::fs::FileExt,
     path::{Path, PathBuf},
     sync::Arc,
+    time::Duration,
 };
 
 use futures::{
     FutureExt,
     future::{BoxFuture, join_all},
 };
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use tallyport_client::{Heights, Keeper, Seen, format_mark};
 use tallyport_durable as durable;
 use tallyport_protocol::{
     Certified, CooperativeId, Enactment, LiveNetwork, Network, Rekey, ShardId, decode,
     decode_first, encode,
 };
-use tokio::task::spawn_blocking;
+use tokio::{sync::oneshot, task::spawn_blocking};
 
 use crate::{Error, data_folder};
 
@@ -47,6 +48,9 @@ const SECTOR_BYTES: usize = 4096;
 pub struct Floor {
     network: LiveNetwork,
     disks: Vec<Mutex<Disk>>,
+    /// How many of them are being written.
+    writing: Mutex<usize>,
+    written: Condvar,
 }
 
 /// One cooperative's files.
@@ -88,7 +92,9 @@ impl Floor {
             // A disk that fails shows at the next write.
             disks.iter_mut().for_each(|it| _ = it.write(&network, &seen));
         }
-        Ok((Self { network, disks: disks.into_iter().map(Mutex::new).collect() }, seen))
+        let (disks, (writing, written)) =
+            (disks.into_iter().map(Mutex::new).collect(), Default::default());
+        Ok((Self { network, disks, writing, written }, seen))
     }
 }
 
@@ -216,10 +222,24 @@ impl Keeper for Floor {
         let seen = Arc::new(seen);
         let writes = (0..self.disks.len()).map(|index| {
             let (floor, seen) = (self.clone(), seen.clone());
-            spawn_blocking(move || floor.disks[index].lock().write(&floor.network, &seen))
-                .map(|it| it.unwrap_or(Err(Error::Stopped)).map_err(|it| it.to_string()))
+            let (reply, result) = oneshot::channel();
+            spawn_blocking(move || {
+                _ = reply.send(floor.disks[index].lock().write(&floor.network, &seen));
+                let mut writing = floor.writing.lock();
+                *writing -= 1;
+                if *writing == 0 {
+                    drop(writing);
+                    floor.written.notify_one();
+                }
+            });
+            result.map(|it| it.unwrap_or(Err(Error::Stopped)).map_err(|it| it.to_string()))
         });
+        *self.writing.lock() += self.disks.len();
         join_all(writes).map(Result::from_iter).boxed()
+    }
+
+    fn block_for(&self, patience: Duration) {
+        self.written.wait_while_for(&mut self.writing.lock(), |writing| *writing > 0, patience);
     }
 
     /// A gateway neither reads another shard nor stands witness for one that was never its home.

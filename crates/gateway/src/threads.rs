@@ -1,7 +1,7 @@
 //! One cooperative's threads, and which of them serves a spender.
 //!
 //! A quiet gateway does everything on its own thread, since waking a second costs more than a step of a
-//! transfer does. **It uses one *worker* for every [`CALLS_PER_WORKER`] spenders' calls that are under way.** Its
+//! transfer does. **It uses one *worker* for every [`CALLS_PER_WORKER`] [recent](RecentCalls) calls of spenders.** Its
 //! own thread is then left with the client's core, which must be serial. If it shares that thread in a [pool](crate::pool),
 //! it also uses a worker while the thread is [pressed](Press). The kernel then divides the cores among the cooperatives.
 //!
@@ -24,6 +24,7 @@ use std::{
 
 use futures::{FutureExt, future::join};
 use parking_lot::Mutex;
+use tallyport_client::RecentCalls;
 use tokio::{
     runtime::{Builder, Handle},
     sync::Notify,
@@ -78,6 +79,8 @@ pub struct Threads {
 
 struct Crowd {
     calls: usize,
+    recent: RecentCalls,
+    began: Instant,
     workers: usize,
     needed_at: Instant,
 }
@@ -101,7 +104,13 @@ impl Threads {
             readers: OnceLock::new(),
             workers: vec![OnceLock::new(); spare_cores.clamp(1, LaneId::WORKERS)].into(),
             dispatcher,
-            crowd: Mutex::new(Crowd { calls: 0, workers: 0, needed_at: Instant::now() }),
+            crowd: Mutex::new(Crowd {
+                calls: 0,
+                recent: RecentCalls::default(),
+                began: Instant::now(),
+                workers: 0,
+                needed_at: Instant::now(),
+            }),
             numbered: AtomicUsize::new(0),
             has_grown: Notify::new(),
             panicked: Arc::default(),
@@ -118,7 +127,10 @@ impl Threads {
         crowd.calls += calls;
         self.excuse_if_few(crowd.calls);
         let least = usize::from(self.press.as_ref().is_some_and(|it| it.is_pressed(now)));
-        let needed = (crowd.calls / CALLS_PER_WORKER).clamp(least, self.workers.len());
+        let elapsed = now.duration_since(crowd.began);
+        crowd.recent.add(elapsed, calls);
+        let needed = (crowd.recent.among(crowd.calls, elapsed) / CALLS_PER_WORKER)
+            .clamp(least, self.workers.len());
         if needed >= crowd.workers || crowd.needed_at + LINGER <= now {
             (crowd.workers, crowd.needed_at) = (needed, now);
         }
@@ -232,6 +244,16 @@ mod tests {
         assert_eq!(threads.begin(1).lane(7), LaneId::of_worker(0));
         advance(LINGER / 2).await;
         assert_eq!(threads.begin(1).lane(7), LaneId::OWN);
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn calls_that_only_wait_for_a_slow_shard_start_no_worker() {
+        let (threads, mut waiting) = (Threads::new(None, None), Vec::new());
+        for _ in 0..2 * CALLS_PER_WORKER {
+            waiting.push(threads.begin(1));
+            advance(Duration::from_millis(4)).await;
+        }
+        assert!(waiting.iter().all(|it| it.lane(7) == LaneId::OWN));
     }
 
     #[tokio::test(start_paused = true)]

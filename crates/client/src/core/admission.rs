@@ -172,6 +172,7 @@ impl Core {
         let patience = self.deadline.saturating_sub(now - at);
         let wait = Wait::begin(now, (call, key, home), proofs, reply, patience, &mut self.routes);
         let (place, id) = (wait.place(home), self.waits.add(wait, flight));
+        self.new_calls.add(now, 1);
         let batcher = self.batchers.entry(home).or_insert_with(|| Batcher::new(home));
         let submitted = self.routes.progress(home).running_time(now).saturating_sub(waited);
         batcher.take(now, Entrant { id, place, signed, submitted });

@@ -78,6 +78,16 @@ pub struct Batcher {
     /// When anything last left.
     sent_at: Moment,
     next_departure: Option<Moment>,
+    round: Round,
+}
+
+/// How far a thread that [works in rounds](super::naps) has got. Its new requests leave at the end of each.
+#[derive(Clone, Copy)]
+enum Round {
+    None,
+    /// It has calls left to read. If it never gets through them, the requests leave at this time.
+    Reading(Moment),
+    Read,
 }
 
 struct Trip {
@@ -126,7 +136,23 @@ impl Batcher {
             crowded_until: Moment::ZERO,
             sent_at,
             next_departure,
+            round: Round::None,
         }
+    }
+
+    /// Keeps new requests back until the round [ends](Self::end_round), or at the latest until this time.
+    pub fn begin_round(&mut self, latest: Moment) {
+        self.round = Round::Reading(latest);
+    }
+
+    /// Returns whether requests have been kept back, which now leave.
+    pub fn end_round(&mut self, now: Moment) -> bool {
+        let is_due = matches!(self.round, Round::Reading(_)) && !self.entrants.is_empty();
+        self.round = if is_due { Round::Read } else { Round::None };
+        if is_due {
+            self.next_departure = Some(now);
+        }
+        is_due
     }
 
     pub fn take(&mut self, now: Moment, entrant: Entrant) {
@@ -257,10 +283,13 @@ impl Batcher {
     }
 
     /// The least time between two departures of new requests, where they are not timed. An idle shard
-    /// proposes as soon as it has work.
+    /// proposes as soon as it has work, but a crowd of requests keeps it from being idle.
     fn spacing(&self, now: Moment, routes: &Routes) -> Duration {
-        let part = Duration::from_millis((routes.timing().block_interval_ms / 6).into());
-        if routes.is_steady(now, self.home) { part.max(LEAST_SPACING) } else { LEAST_SPACING }
+        let interval = Duration::from_millis(routes.timing().block_interval_ms.into());
+        let usual =
+            || (routes.is_steady(now, self.home) || self.is_crowded(now)).then_some(interval);
+        let beat = routes.pressed_beat(now, self.home).or_else(usual);
+        (beat.unwrap_or_default() / 6).max(LEAST_SPACING)
     }
 
     /// The departures for the blocks after the last that has had one.
@@ -322,6 +351,11 @@ impl Batcher {
             .left_at
             .filter(|_| !self.is_urgent)
             .map_or(now, |at| at + self.spacing(now, routes));
+        let spaced = match self.round {
+            Round::Reading(until) => until,
+            Round::Read => now,
+            Round::None => spaced,
+        };
         // The second proposer has a whole block to wait, so its copies can share fewer packets.
         let late =
             [Duration::from_millis((timing.block_interval_ms / 2).into()), first_pause(timing)];
@@ -358,7 +392,7 @@ impl Batcher {
             || depot.routes.proposers(now, self.home)[0] == to;
         (self.sent_at, self.served_ms) = (now, due_ms.unwrap_or(self.served_ms));
         if (is_next || is_lagging) && !self.entrants.is_empty() {
-            (self.left_at, self.is_urgent) = (Some(now), false);
+            (self.left_at, self.is_urgent, self.round) = (Some(now), false, Round::None);
             if self.entrants.len() > 1 {
                 self.crowded_until = now + first_pause(depot.routes.timing());
             }

@@ -3,9 +3,10 @@
 use std::{
     collections::BTreeSet,
     sync::mpsc::{self, Receiver},
+    time::Duration,
 };
 
-use tallyport_client::{Config, Credentials};
+use tallyport_client::{Config, Credentials, Nap};
 use tallyport_protocol::{
     AccountId, Action, Amount, CooperativeId, FAULTS, Leg, REPLICAS, SignedRequest, leaders,
     wire::{ToClient, ToReplica},
@@ -275,4 +276,84 @@ async fn a_frame_that_all_but_the_absent_leaders_have_lost_goes_again_though_new
         }
     }
     assert!(copies > REPLICAS - FAULTS, "{copies}");
+}
+
+/// A gateway whose home has had a round of busy blocks at this beat.
+async fn busy_gateway(beat_ms: u16) -> (Stage, Receiver<Frame>) {
+    let (stage, frames) = gateway([0; REPLICAS], INTERVAL_MS as u16).await;
+    for height in 11..11 + REPLICAS as u64 {
+        let request = stage.transfer(&[0]);
+        let call = stage.client.submit(request.clone());
+        pass(beat_ms.into()).await;
+        let mut block = stage.shards.commit(HOME, height, &request);
+        let mut header = block.finality.certified.header;
+        (header.view, header.parent_view, header.decided) = (height, height - 1, 100 * height);
+        (header.time_ms, header.beat_ms) = (START_MS + (height - 10) * u64::from(beat_ms), beat_ms);
+        block.finality.certified = stage.shards.certify(header);
+        HOME.replicas().for_each(|replica| stage.say(replica, block.clone()));
+        call.await.unwrap();
+    }
+    frames.try_iter().for_each(drop);
+    (stage, frames)
+}
+
+/// Submits a request every 4 ms.
+async fn trickle(stage: &Stage, requests: u64) {
+    for _ in 0..requests {
+        drop(stage.client.submit(stage.transfer(&[0])));
+        pass(4).await;
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_slower_a_busy_shard_gets_the_fewer_frames_it_is_sent() {
+    let mut counts = Vec::new();
+    for beat_ms in [120, 240, 400] {
+        let (stage, frames) = busy_gateway(beat_ms).await;
+        trickle(&stage, 30).await;
+        counts.push(writes(&frames).count());
+    }
+    assert!(counts[0] <= 8 && counts.is_sorted_by(|a, b| a > b), "{counts:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_of_a_pressed_shard_sleeps_deeply_and_sends_one_frame_when_it_has_read_its_calls()
+{
+    let (stage, frames) = busy_gateway(180).await;
+    assert_eq!(stage.client.nap(true), None, "a lone caller would only be slowed");
+    trickle(&stage, 2).await;
+    pass(40).await;
+    // The second time, a request of several payers forbids the next nap.
+    for may_sleep in [true, false] {
+        let Some(Nap::Deep(length)) = stage.client.nap(true) else { panic!("it stays awake") };
+        tokio::time::sleep(length).await;
+        frames.try_iter().for_each(drop);
+        let requests = Vec::from_iter((0..5).map(|_| stage.transfer(&[0])));
+        for request in &requests {
+            drop(stage.client.submit(request.clone()));
+            pass(1).await;
+        }
+        let is_new = |frame: &Frame| requests.iter().any(|it| frame.requests.contains(it));
+        assert_eq!(writes(&frames).filter(is_new).count(), 0);
+        assert_eq!(stage.client.nap(may_sleep), None);
+        pass(1).await;
+        let sent = Vec::from_iter(writes(&frames).filter(is_new));
+        assert!(requests.iter().all(|it| sent[0].requests.contains(it)));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn calls_that_only_wait_for_a_slow_shard_do_not_keep_a_gateway_awake() {
+    let (stage, _frames) = busy_gateway(400).await;
+    trickle(&stage, Config::default().quiet_calls as u64 + 1).await;
+    assert_eq!(stage.client.nap(true), Some(Nap::Deep(Duration::from_millis(150))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_gateway_of_a_shard_that_keeps_time_wakes_for_every_decision() {
+    let (stage, _frames) = busy_gateway(INTERVAL_MS as u16).await;
+    for _ in 0..20 {
+        trickle(&stage, 1).await;
+        assert!(matches!(stage.client.nap(true), None | Some(Nap::Light(_))));
+    }
 }

@@ -4,7 +4,8 @@
 //! than reading it, and the code that reads it is cold each time. So between frames a [quiet](tallyport_client::Config::quiet_calls) gateway
 //! wakes only for replicas. It reads its callers then, and once more just before each frame leaves.
 //!
-//! That delays no plain transfer. Any other call may wait, for less than one block.
+//! That delays no plain transfer. Any other call may wait, for less than one block. While its shard is short of CPU, a gateway
+//! [sleeps through](tallyport_client::Nap::Deep) its replicas' news too.
 
 use std::sync::{
     Weak,
@@ -33,10 +34,9 @@ impl Drop for Vigil<'_> {
     }
 }
 
-/// Blocks the thread that these share, with their client, for as long as that delays no transfer.
+/// Blocks the thread that these share, with their client, for as long as that allows.
 pub fn coalesce_wakeups(dispatchers: &[Weak<Dispatcher>]) {
     let mut all = dispatchers.iter().filter_map(Weak::upgrade);
-    if all.clone().all(|it| it.vigils.0.load(Relaxed) == 0) {
-        all.next().into_iter().for_each(|first| first.client.coalesce_wakeups());
-    }
+    let may_block = all.clone().all(|it| it.vigils.0.load(Relaxed) == 0);
+    all.next().into_iter().for_each(|first| first.client.coalesce_wakeups(may_block));
 }

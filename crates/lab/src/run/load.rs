@@ -41,7 +41,7 @@ use crate::{
 
 /// How many operations a second one thread is given, with room to spare.
 const POOLED_PER_S: usize = 3_500;
-const CALLED_PER_S: usize = 9_000;
+const CALLED_PER_S: usize = 5_000;
 
 /// A giant gets a client for each so many operations in its busiest second, up to the most. Each is sent all of its decisions.
 const GIANT_PER_S: usize = 12_000;

@@ -61,4 +61,9 @@ impl Coalescer {
             _ = poll(epoll.as_mut_slice(), Some(&timeout));
         }
     }
+
+    /// The same, whatever the links bring.
+    pub fn sleep_for(&self, duration: Duration) {
+        std::thread::sleep(duration);
+    }
 }

@@ -20,7 +20,7 @@ use crate::{
     answer::{Answer, Format, Verdict, keyword, warn},
     interrupt::Interrupt,
     logging,
-    restart::start_again,
+    restart::{keep_freed_memory, start_again},
     session::DEFAULT_DIR,
     web::{self, listen},
 };
@@ -71,16 +71,17 @@ pub struct DevArgs {
 }
 
 pub async fn run(args: Args, format: Format) -> Result<Answer> {
+    // A gateway's threads each touch a little of a heap of their own. Every touch would clear a huge page, just as calls begin to come.
+    #[cfg(target_os = "linux")]
+    {
+        _ = rustix::thread::disable_transparent_huge_pages(true);
+    }
+    keep_freed_memory();
     logging::start();
     let mut interrupt = Interrupt::catch()?;
     let folder = NetworkFolder::open(&args.dir)?;
     let ids = Vec::from_iter(args.cooperatives.into_iter().map(CooperativeId));
     ensure!(BTreeSet::from_iter(&ids).len() == ids.len(), "--as names a cooperative twice");
-    #[cfg(target_os = "linux")]
-    if ids.len() > 1 {
-        // Each cooperative's stores have threads, and each thread's heap would fill a huge page.
-        _ = rustix::thread::disable_transparent_huge_pages(true);
-    }
     let keys = keys(&folder, &ids)?.into_iter();
     // Its pools are made by where the cooperatives live.
     let folder = match folder.follow_within(folder.start_patience()) {

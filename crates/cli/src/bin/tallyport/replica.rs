@@ -1,6 +1,6 @@
 //! `tallyport replica`: one replica, in the foreground.
 
-use std::{env, io, os::unix::process::CommandExt, path::PathBuf, process, thread};
+use std::{io, os::unix::process::CommandExt, path::PathBuf, process, thread};
 
 use anyhow::Result;
 use tallyport::{deploy::party, folder::news, local::PURGE_DELAY};
@@ -10,7 +10,7 @@ use tallyport_replica::{Error, Folder, serve};
 use crate::{
     answer::{Answer, Verdict},
     logging,
-    restart::this_process,
+    restart::{keep_freed_memory, this_process},
 };
 
 /// The id of the argument that names the replica's folder.
@@ -63,13 +63,4 @@ pub fn run(args: &Args) -> Result<Answer> {
             Answer::error(verdict, error)
         }
     })
-}
-
-/// Starts this process again with [`PURGE_DELAY`] set, unless it is. The allocator reads that before
-/// `main`, and has no safe way to change it afterwards. If this fails, the replica runs without it.
-fn keep_freed_memory() {
-    let (name, delay_ms) = PURGE_DELAY;
-    if env::var_os(name).is_none() {
-        _ = this_process().map(|mut it| it.env(name, delay_ms).exec());
-    }
 }

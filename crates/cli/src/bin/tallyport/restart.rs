@@ -8,6 +8,10 @@ use std::{
 
 use crate::answer::{Verdict, warn};
 
+/// For how many milliseconds the allocator keeps freed memory. At its usual second, whatever a server
+/// needs only now and then, such as for a segment, is given to the kernel and faulted in again each time.
+const PURGE_DELAY: (&str, &str) = ("MIMALLOC_PURGE_DELAY", "10000");
+
 /// The command that this process was started with.
 pub fn this_process() -> io::Result<Command> {
     let mut command = Command::new(env::current_exe()?);
@@ -20,4 +24,13 @@ pub fn start_again() {
     warn("the council has abandoned an amendment that this program followed, so it starts again");
     _ = this_process().map(|mut it| it.exec());
     process::exit(Verdict::Negative as i32)
+}
+
+/// Starts this process again with [`PURGE_DELAY`] set, unless it is. The allocator reads that before
+/// `main`, and has no safe way to change it afterwards. If this fails, it runs without it.
+pub fn keep_freed_memory() {
+    let (name, delay_ms) = PURGE_DELAY;
+    if env::var_os(name).is_none() {
+        _ = this_process().map(|mut it| it.env(name, delay_ms).exec());
+    }
 }
