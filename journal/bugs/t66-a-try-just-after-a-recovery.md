@@ -1,6 +1,6 @@
 # T66. A move's try just after a slow recovery can break the 10 s
 
-**Status.** Open.
+**Status.** Fixed in format 4. Format 3 keeps the delay, since its ledger is frozen.
 
 **Found** by `tallyport-lab sim --amendments --moves --ground distant --seed 820014`, at 4d12fb4fa, as one of 32 such seeds. The seed passes on later commits, which fixed nothing of it.
 
@@ -11,11 +11,18 @@ Seed 860029 at 693963a6a, one of 60, is alike. The source makes no block from 8.
 
 **Cause.** This is from the traces' times, and neither transfer was followed. The source begins a try as soon as every stream keeps up, which is just when the transfers that waited for the outage have the least time left.
 
-**Cost.** It is a delay, and no wrong answer.
+**The wrong guess that kept it open.** This entry used to say that a ledger cannot tell its own outage from a time without requests, since neither makes blocks.
+But an idle shard makes a block in each heartbeat, which is a second at most. A longer step of its clock is an outage.
 
-**Test.** `no_move_holds_back_a_transfer_that_has_waited_through_an_outage` scripts that cause on ledgers, and is marked. Its twin without the move passes. It shows the hold, and not the 10 s.
+**Fix.** Format 4 already had a rest after a handover, in `rested_ms`. A shard now also rests for 5 s after a step of `silence_limit_ms` or more, and after any of its streams has been that silent.
+By then a client has had each waiting transfer started or cancelled. A shard that rests begins no try, ends its own, and declines another's, as it does for a fence or a date.
+Declining matters because a source that owes a stalled shard nothing never notices that outage. No state or message is new.
+
+The model of moves let a shard decline only for a fence. It now lets any shard decline at any time before it has answered, and finds no harm.
+
+**Tests.** `no_move_holds_back_a_transfer_that_has_waited_through_an_outage` and the two after it, in which the source does not notice the outage, or has it itself.
 Seeds make a poor test here: any change of timing gives other runs, and none of the seeds 870000 to 870119 failed at 61b9ab97, where the longest wait was 9,883 ms.
+Nine of the ledger's scripts and the harness's `commit_move` had let seconds or days pass without a block before a move. They now make blocks meanwhile.
 
-**Not fixed.** The source could rest after any stream's silence, as it does after a failed try. But in both seeds the source itself had been down, and a ledger cannot tell its own outage from a time without requests: neither makes blocks.
-So either every move on a quiet network would wait 10 s, or the replicas would need a rule of their own about when to propose a try, which a liar need not keep. Under outages that recur, such a rest could also put a move off for ever.
-That is a change to the model-checked pause for a rare delay, and was left.
+**Cost.** A move begins up to 5 s later after an outage, or after a leap of the date. Outages that recur every few seconds put it off for as long as they last.
+A declined try still holds the cooperative's transfers at the source, for two hops between shards. The delay was never a wrong answer.

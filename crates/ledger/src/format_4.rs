@@ -9,7 +9,7 @@
 //! | Only undecided transfers make a refusal transient, for funds and caps alike | `commit/declines.rs` |
 //! | A jump of the date takes no time from a reservation | `stopwatches.rs` |
 //! | Notices that are put off keep no reservation's money held | `commit/reservations.rs` |
-//! | A move begins only once the transfers that the last one held back have had time to start | `moving/pause.rs` |
+//! | A move begins only once the transfers that the last one, or an outage, held back have had time to start | `moving/pause.rs` |
 //! | A copy goes no faster than it is acknowledged without delay | `moving/pace.rs` |
 
 use std::collections::BTreeMap;
@@ -27,7 +27,7 @@ use crate::{
 pub(crate) struct Format4 {
     pub beginnings: Beginnings,
     pub stopwatches: Stopwatches,
-    /// The elapsed time before which the shard begins no move, since another has just ended.
+    /// The elapsed time before which the shard takes no part in a move, since another move or an outage has just ended.
     pub rested_ms: u64,
     /// By destination.
     pub paces: BTreeMap<ShardId, Pace>,

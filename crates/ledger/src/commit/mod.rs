@@ -168,7 +168,7 @@ impl<'a> Execution<'a> {
                 None => clock.step(step_ms, leader, timers),
             }
         }
-        self.rest_after_moves();
+        self.rest_from_moves(parent, step_ms);
         self.books.streams.iter_mut().for_each(|it| it.wait(step_ms));
         self.books.age_returns(self.books.steady_clock().now_ms());
         if parent.height == 0 {

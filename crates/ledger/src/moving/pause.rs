@@ -14,6 +14,7 @@
 //! then holds the same requests back until the destination says that the cooperative has arrived.
 //!
 //! Only the source times out. It then rests, and tries again with more patience. A cancellation is never held back.
+//! From format 4 on, any shard also rests after a handover or an outage. It then begins no try, and ends or declines any that it has not answered.
 //!
 //! # Invariants
 //!
@@ -52,8 +53,12 @@ const MOST_PATIENCE_MS: u64 = 3_000;
 /// After a failure the source rests for so many times as long as it would have waited, so that the transfers catch up.
 const REST_FACTOR: u64 = 3;
 
-/// From format 4 on it also rests for this long after any move's handover. Otherwise moves in a row could hold one transfer back until it lapses.
+/// From format 4 on every shard rests for this long after any move's handover. Otherwise moves in a row could hold one transfer back until it lapses.
 const REST_AFTER_MOVE_MS: u64 = 1_000;
+
+/// And for this long after an outage, its own or another shard's. The transfers that have waited through that have little of their
+/// 10 s left, and a client goes on trying for so long.
+const REST_AFTER_OUTAGE_MS: u64 = 5_000;
 
 /// The destination's booked date must rise to the source's, for all of its cooperatives. So the source names the date that it will book
 /// in this time, and ends a try that goes beyond that. The destination declines unless it will book as much in twice the time.
@@ -223,12 +228,16 @@ impl Books {
             !network.is_halted(other) && stream.keeps_up(network.rules())
         };
         let is_ready = pauses.awaited.is_empty()
-            && self.format_4.as_ref().is_none_or(|it| it.rested_ms <= elapsed_ms)
+            && !self.is_resting(elapsed_ms)
             && !amendment.moved().any(|id| self.is_newcomer(id))
             && !amendment.is_barred_by(self.amending.fence.as_ref())
             && network.shards().zip(&self.streams).all(is_up)
             && self.are_copied(network, shard, amendment);
         is_ready.then_some(attempt)
+    }
+
+    fn is_resting(&self, elapsed_ms: u64) -> bool {
+        self.format_4.as_ref().is_some_and(|it| elapsed_ms < it.rested_ms)
     }
 
     fn are_copied(&self, network: &Network, shard: ShardId, amendment: &Amendment) -> bool {
@@ -305,11 +314,18 @@ impl Execution<'_> {
         }
     }
 
-    /// Puts this shard's next try off while a cooperative is awaited. It comes before the block's deliveries, which may end that.
-    pub(crate) fn rest_after_moves(&mut self) {
-        let Books { format_4, added, timers, .. } = &mut self.books;
-        if let Some(own) = format_4.as_mut().filter(|_| !added.pauses.awaited.is_empty()) {
-            own.rested_ms = timers.elapsed_ms() + REST_AFTER_MOVE_MS;
+    /// Prolongs this shard's rest while transfers have to wait. It comes before the block's deliveries, which may end that.
+    ///
+    /// Even an idle shard makes a block each second, so a long step of its clock is an outage.
+    pub(crate) fn rest_from_moves(&mut self, parent: &Header, step_ms: u64) {
+        let (rules, Books { format_4, added, timers, streams, .. }) =
+            (self.network.rules(), &mut self.books);
+        let Some(own) = format_4 else { return };
+        let was_down = parent.height > 0 && step_ms >= rules.silence_limit_ms.into();
+        if was_down || !streams.iter().all(|it| it.keeps_up(rules)) {
+            own.rested_ms = timers.elapsed_ms() + REST_AFTER_OUTAGE_MS;
+        } else if !added.pauses.awaited.is_empty() {
+            own.rested_ms = own.rested_ms.max(timers.elapsed_ms() + REST_AFTER_MOVE_MS);
         }
     }
 
@@ -327,14 +343,18 @@ impl Execution<'_> {
         let Some(pause) = self.books.added.pauses.pause.clone() else { return };
         let is_fenced =
             self.books.amending.fence.as_ref().map(|it| it.round) >= Some(pause.attempt.round);
+        // One that awaits a cooperative will answer once that has come.
+        let is_resting = self.books.is_resting(self.books.timers.elapsed_ms())
+            && self.books.added.pauses.awaited.is_empty();
+        let must_end = is_fenced || is_resting;
         if pause.source == shard {
             let is_late = self.books.timers.witnessed_ms() >= self.books.added.pauses.deadline_ms;
             let commits = own_move.is_some_and(|it| self.books.may_commit(network, shard, it));
             let has_risen = self.booked_in(parent, 0) > pause.booked_ms;
-            if is_fenced || pause.is_declined || has_risen || (is_late && !commits) {
+            if must_end || pause.is_declined || has_risen || (is_late && !commits) {
                 return self.call_off(pause.attempt);
             }
-        } else if pause.stage != Stage::Answered && (is_fenced || self.is_behind(parent, &pause)) {
+        } else if pause.stage != Stage::Answered && (must_end || self.is_behind(parent, &pause)) {
             self.books.added.pauses.pause = None;
             return self.send(pause.source, Message::Pausing(Pausing::Declined(pause.attempt)));
         }

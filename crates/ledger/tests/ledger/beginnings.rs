@@ -155,7 +155,8 @@ fn a_cooperative_moves_to_an_added_shard_at_once_and_brings_its_date() {
     world.add_shard(START_MS + 365 * DAY_MS).pass_days(5, "0 1 2");
     world.copy(1, 3).play("settle").finish_move(1);
     world.play("send a 1:0=1 -> 1:1=1 \n expect a committed");
-    assert_eq!(world.booked_ms(3), START_MS + 5 * DAY_MS);
+    // The shards rest for five seconds after their long step.
+    assert_eq!(world.booked_ms(3), START_MS + 5 * DAY_MS + 5_000);
 }
 
 #[test]

@@ -4,7 +4,6 @@
 
 use std::sync::Arc;
 
-use tallyport_known_issue::known_issue;
 use tallyport_protocol::{
     Amendment, Change, CooperativeId, Fence, Message, Pausing, ShardId, Signed, Step,
 };
@@ -46,6 +45,11 @@ impl World {
     fn begin_pause(&mut self) -> &mut Self {
         assert!(!self.offer_move() && self.are_paused()[1]);
         self
+    }
+
+    /// Lets some seconds pass, with a block of these shards in each, so that they have no outage.
+    fn idle(&mut self, seconds: usize, shards: &str) -> &mut Self {
+        self.play(&format!("wait 1000 \n block {shards} \n").repeat(seconds))
     }
 
     fn are_paused(&self) -> [bool; 3] {
@@ -162,31 +166,35 @@ fn only_the_source_times_out_and_it_rests_before_it_tries_again() {
     world.begin_pause().play("settle \n wait 60000 \n block 0 0 0 2 2 2");
     assert_eq!(world.are_paused(), [true; 3]);
     world.play("block 1 1 1 \n settle \n send a 0:0=5 -> 1:0=5 \n settle \n expect a committed");
-    assert!(!world.play("wait 2900").offer_move());
+    assert!(!world.idle(4, "0 1 2").play("wait 900").offer_move());
     assert_eq!(world.are_paused(), [false; 3]);
     world.play("wait 100").begin_pause().end_move().aftermath();
 }
 
-/// Shard 0 is away for five seconds. As it comes back, the move may be offered, and then a transfer that has waited for it.
-fn pay_just_after_an_outage(offers_move: bool) {
+/// A shard is away for five seconds. As it comes back the move is offered, and then a transfer that has waited for it.
+fn pay_just_after_an_outage(others: &str, is_awaited: bool) {
     let mut world = copied();
-    world.play("send - 1:0=5 -> 0:0=5 \n sign waited 0:1=5 -> 1:1=5");
-    (0..50).for_each(|_| _ = world.play("wait 100 \n block 1 2"));
-    world.play("settle");
-    assert!(!(offers_move && world.offer_move()));
+    world.play(if is_awaited { "send - 1:0=5 -> 0:0=5" } else { "" });
+    world.play("sign waited 0:1=5 -> 1:1=5").idle(5, others).play("settle");
+    assert!(!world.offer_move());
     world.play("settle \n submit waited \n settle \n expect waited committed");
-}
-
-#[test]
-fn a_transfer_that_has_waited_through_an_outage_starts_at_once() {
-    pay_just_after_an_outage(false);
+    world.finish_move(1).aftermath();
 }
 
 /// Between distant sites such a transfer needs most of its ten seconds, and a move takes two more.
 #[test]
-#[known_issue(T66)]
 fn no_move_holds_back_a_transfer_that_has_waited_through_an_outage() {
-    pay_just_after_an_outage(true);
+    pay_just_after_an_outage("1 2", true);
+}
+
+#[test]
+fn nor_if_the_source_has_not_noticed_that_outage() {
+    pay_just_after_an_outage("1 2", false);
+}
+
+#[test]
+fn nor_if_it_was_the_sources_own() {
+    pay_just_after_an_outage("0 2", false);
 }
 
 #[test]
@@ -202,7 +210,7 @@ fn an_answer_to_one_try_does_not_count_for_the_next() {
     let mut world = copied();
     world.begin_pause().play("deliver 1>0 1>2 0>2 2>0 \n wait 1000 \n block 1 1 1");
     world.play("record answer 0>1 \n record other 2>1 \n deliver 1>0 1>2");
-    world.play("send a 0:0=5 -> 1:0=5 \n wait 3000");
+    world.play("send a 0:0=5 -> 1:0=5 \n wait 2900 \n block 0 1 2 \n wait 100");
     assert!(!world.begin_pause().play("replay answer other").offer_move());
     world.end_move().play("expect a committed").aftermath();
 }
@@ -307,7 +315,8 @@ fn a_reservation_has_its_whole_time_on_a_shard_whose_clock_is_ahead_or_behind() 
     for ahead in [1, 2] {
         let mut world = copied();
         world.play(&format!("run 500000 {ahead} \n send r reserve 60 1:0=30 -> 4:0=30 \n settle"));
-        world.play("run 20000 1 \n block 1 1 1").finish_move(1).play(
+        world.play("run 15000 1 \n block 0 1 2").idle(5, "0 1 2");
+        world.play("block 1 1 1").finish_move(1).play(
             "
             restart 2
             run 39999 2
@@ -349,7 +358,7 @@ fn so_has_a_credit_that_may_be_returned() {
 #[test]
 fn a_destination_books_nothing_before_the_sources_last_block() {
     let mut world = copied();
-    world.play("wait 4000 \n block 1 \n rewind 4000").finish_move(1);
+    world.play("wait 2000 \n block 1 \n wait 2000 \n block 1 \n rewind 4000").finish_move(1);
     assert!(world.tip(ShardId(2)).header.booked_ms() >= world.now_ms + 4_000);
     assert_eq!(world.tip(ShardId(2)).header.time_ms, world.now_ms);
 }
@@ -357,26 +366,28 @@ fn a_destination_books_nothing_before_the_sources_last_block() {
 #[test]
 fn a_departure_names_the_furthest_date_that_its_shard_has_had() {
     let mut world = copied();
+    let furthest_ms = world.now_ms + 864_000_000;
     world
         .play("wait 864000000 \n block 1 \n rewind 864000000 \n block 1 \n wait 600000")
         .finish_move(1);
     let departures = world.ledgers[2].departures(ONE);
-    assert!(departures[0].last_ms.abs_diff(world.now_ms + 863_400_000) < 10_000, "{departures:?}");
+    assert!(departures[0].last_ms.abs_diff(furthest_ms) < 10_000, "{departures:?}");
 }
 
 #[test]
 fn it_declines_a_move_that_would_end_its_other_cooperatives_days_early() {
     let mut world = copied();
-    world.play("wait 3600000 \n block 1 \n rewind 3600000").begin_pause();
+    world.play("wait 3600000 \n block 1").idle(5, "1").play("rewind 3605000").begin_pause();
     assert!(!world.play("settle").offer_move());
     assert_eq!(world.are_paused(), [false; 3]);
-    world.play("wait 3600000").begin_pause().end_move().aftermath();
+    world.play("wait 3605000 \n block 0 1 2").idle(5, "0 1 2").begin_pause().end_move().aftermath();
 }
 
 #[test]
 fn it_does_so_though_its_own_date_has_leapt_as_far() {
     let mut world = copied();
-    world.play(&"wait 86400000 \n block 1 \n".repeat(5)).play("block 1 1");
+    world.play(&"wait 86400000 \n block 1 \n".repeat(5)).play("block 0 1 1 2");
+    world.idle(5, "0 1 2");
     assert!(!world.begin_pause().play("settle").offer_move());
     assert_eq!(world.are_paused(), [false; 3]);
 }
@@ -384,8 +395,9 @@ fn it_does_so_though_its_own_date_has_leapt_as_far() {
 #[test]
 fn or_has_leapt_further_than_a_source_that_is_one_day_ahead() {
     let mut world = copied();
-    world.play("wait 86400000 \n block 1").begin_pause().play("wait 864000000");
-    world.play("deliver 1>0 1>2 0>2 2>0 \n rewind 864000000 \n deliver 0>1 2>1");
+    world.play("wait 86400000 \n block 1").idle(5, "1").begin_pause();
+    world.play("wait 864000000 \n block 0 2").idle(5, "0 2");
+    world.play("deliver 1>0 1>2 0>2 2>0 \n rewind 864005000 \n deliver 0>1 2>1");
     assert!(!world.offer_move());
     assert!(!world.are_paused()[1]);
 }
@@ -402,7 +414,8 @@ fn a_source_whose_date_jumps_after_the_answers_hands_nothing_over() {
 #[test]
 fn shards_that_catch_up_side_by_side_after_a_long_outage_can_move_a_cooperative() {
     let mut world = copied();
-    world.play("wait 2592000000 \n block 0 1 2 \n wait 2000 \n block 1").begin_pause();
+    world.play("wait 2592000000 \n block 0 1 2").idle(5, "0 1 2");
+    world.play("wait 2000 \n block 1").begin_pause();
     world.play("wait 500").end_move().aftermath();
     assert!(world.tip(ShardId(2)).header.booked_ms() < world.now_ms - 2_500_000_000);
 }

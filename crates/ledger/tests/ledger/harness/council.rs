@@ -123,11 +123,6 @@ impl World {
             self.amendment(0, Change::Move { cooperative }),
             self.network.shard_of(cooperative).unwrap(),
         );
-        let mut all = (0..self.network.manifest().cooperatives.len() as u32).map(CooperativeId);
-        if self.network.has_format_4() && all.any(|it| self.network.has_moved_since(it, 0)) {
-            // The source rests after an earlier move.
-            self.now_ms += 1_000;
-        }
         for _ in 0..100 {
             self.try_step(source.0, step(&signed)).unwrap();
             if self.ledgers[source.index()].settled().next_network().epoch() > self.network.epoch()
@@ -135,7 +130,11 @@ impl World {
                 self.network = Arc::new(self.network.amended(signed).unwrap());
                 return self;
             }
-            self.play("settle");
+            if !self.play("settle").ledgers[source.index()].move_progress().is_paused {
+                // Some shard rests, after an earlier move or a long step of its clock.
+                self.now_ms += 1_000;
+                self.network.shards().for_each(|shard| self.block(shard, &[], &[]));
+            }
         }
         panic!("the move is never executed");
     }

@@ -24,7 +24,9 @@ impl Moves {
         let may_try = is_signed && !me.has_fence && !me.is_awaiting && state.tries < self.tries;
         let may_fence = !me.has_answered || self.has(Flaw::FencesAfterAnswering);
         let is_decided = me.undecided == [None; 2];
-        let declines = !is_source && me.pause.is_some() && !me.has_answered && me.has_fence;
+        // A shard also declines while it rests, or by its date. Those are matters of time.
+        let has_reason = me.has_fence || self.has_timeouts;
+        let declines = !is_source && me.pause.is_some() && !me.has_answered && has_reason;
         let steps = [
             (Action::BeginTry(at), is_source && may_try && me.pause.is_none()),
             (Action::Flush(at), me.pause.is_some() && !me.has_flushed && is_decided),
