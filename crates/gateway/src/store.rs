@@ -34,11 +34,8 @@ const QUEUED_WRITES: usize = 4_096;
 /// What a table gathers in memory before it is written out in order. Syncs wait for that.
 const MEMTABLE_BYTES: u64 = 4 << 20;
 
-/// The most journal that a start has to replay.
-const JOURNAL_BYTES: u64 = 256 << 20;
-
-/// The same for a durable store, whose padding fills a journal sooner. `fjall` allows no less.
-const PADDED_JOURNAL_BYTES: u64 = 64 << 20;
+/// The most journal that is kept beside the open one, and that a start has to replay. `fjall` allows no less.
+const JOURNAL_BYTES: u64 = 64 << 20;
 
 /// How many of its tables' files a store keeps open. One process may have hundreds of stores.
 const OPEN_FILES: usize = 32;
@@ -196,14 +193,11 @@ fn open_database(path: &Path, keeping: Keeping) -> Result<SingleWriterTxDatabase
     let builder = SingleWriterTxDatabase::builder(path).max_cached_files(Some(OPEN_FILES));
     let builder = match keeping {
         // Compression would hide how long a write is. With a second worker, no payment waits for a compaction.
-        Keeping::Durable => builder
-            .worker_threads(2)
-            .max_journaling_size(PADDED_JOURNAL_BYTES)
-            .journal_compression(CompressionType::None),
+        Keeping::Durable => builder.worker_threads(2).journal_compression(CompressionType::None),
         // This store compacts for seconds, and a second worker would spin meanwhile.
-        Keeping::Unsynced => builder.worker_threads(1).max_journaling_size(JOURNAL_BYTES),
+        Keeping::Unsynced => builder.worker_threads(1),
     };
-    builder.open().map_err(|error| match error {
+    builder.max_journaling_size(JOURNAL_BYTES).open().map_err(|error| match error {
         fjall::Error::Locked => Error::Locked(path.to_owned()),
         error => error.into(),
     })
