@@ -128,14 +128,15 @@ impl Node {
         // It has lost no vote, and a new term has begun.
         if !self.sync.is_rejoining() && !self.consensus.is_voting() {
             self.start_engine(iter::empty());
-            self.post.to_shard(&PeerMessage::Back);
         }
         if !self.sync.is_rejoining() || self.halt.is_on() || self.sync.awaits_shown(&self.chain) {
             return;
         }
         self.check_tip_for_lost_vote();
         let (amnesia, now) = (self.storage.has_amnesia(), self.host.clock.elapsed());
+        let silent = self.sync.silent_peers();
         if let Some(overheard) = self.sync.rejoin_if_ready(&self.host, &self.chain, amnesia, now) {
+            silent.into_iter().for_each(|peer| self.pacemaker.hung_up(peer));
             self.start_engine(overheard);
         }
     }
@@ -150,17 +151,13 @@ impl Node {
         ));
         self.with_consensus(|_, cx| cx.inherit(mark.notes));
         self.start_engine(iter::empty());
-        self.post.to_shard(&PeerMessage::Back);
     }
 
     fn start_engine(&mut self, overheard: impl Iterator<Item = (u8, Vec<u8>)>) {
         // The blocks that it has caught up with may be in nothing but the log's buffer.
         self.storage.history().owe_sync();
-        let was_held_up = self.consensus.is_voting();
         self.with_consensus(|consensus, cx| consensus.start(cx, overheard));
-        if was_held_up {
-            self.post.to_shard(&PeerMessage::Back);
-        }
+        self.post.to_shard(&PeerMessage::Back);
     }
 
     fn tick(&mut self, now: Duration) {

@@ -7,6 +7,7 @@
 //! | A turn that has | Benches its leader after |
 //! |---|--:|
 //! | A block that is invalid, or that put the date ahead. The date then stands still, and senders cannot aim | 1 |
+//! | No final block, in the 10 s after an outage. The transfers that have waited cannot afford a second such turn | 1 |
 //! | No final block. While a correct replica is out, liars can bring that about for any leader | 2 |
 //! | Under an eighth of the usual requests, if a busy block follows | 3 |
 //! | A block that became final two thirds of an interval later than usual (a whole one, if it is half full), or between sites is dated before its slot | 3 |
@@ -21,9 +22,12 @@
 use std::{mem, time::Duration};
 
 use itertools::Itertools;
-use tallyport_protocol::{Block, FAULTS, Header, QUORUM, REPLICAS, Timing, leaders};
+use tallyport_protocol::{Block, FAULTS, Header, PROMISE, QUORUM, REPLICAS, Timing, leaders};
 
-use super::bench::{BAR, Bench, Charge};
+use super::{
+    bench::{BAR, Bench, Charge},
+    timer::LIMIT,
+};
 
 /// The blame for each row of the table.
 const FALSE: f32 = 2.5 * BAR;
@@ -49,6 +53,8 @@ pub(super) struct Reputation {
     upset: u64,
     /// The empty blocks since the last that was not. The work may just have ended.
     empty: Vec<Charge>,
+    /// Until when the transfers that have waited through the latest outage are due.
+    recovery_ends: Duration,
 }
 
 /// What came of a view that this replica did not skip.
@@ -82,8 +88,18 @@ struct Latest {
 impl Reputation {
     pub fn new(timing: &Timing, spell: Duration) -> Self {
         let bench = Bench::new(spell);
-        let (led, chances, turns, latest, upset, empty) = Default::default();
-        Self { timing: timing.clone(), bench, led, chances, turns, latest, upset, empty }
+        let (led, chances, turns, latest, upset, empty, recovery_ends) = Default::default();
+        Self {
+            timing: timing.clone(),
+            bench,
+            led,
+            chances,
+            turns,
+            latest,
+            upset,
+            empty,
+            recovery_ends,
+        }
     }
 
     pub fn retime(&mut self, timing: &Timing) {
@@ -91,8 +107,8 @@ impl Reputation {
     }
 
     /// Takes who was absent before this process began. One wasted turn benches those, even if a third leader fails too.
-    pub fn recall(&mut self, absent: u8) {
-        self.latest.absent = absent;
+    pub fn recall(&mut self, &Header { absent, time_ms, .. }: &Header) {
+        self.latest = Latest { absent, time_ms, ..self.latest };
         let were_absent = (0..REPLICAS as u8).filter(|index| absent & (1 << index) != 0);
         if absent.count_ones() as usize <= FAULTS {
             were_absent.for_each(|leader| self.bench.suspect(leader));
@@ -123,7 +139,16 @@ impl Reputation {
         (date_ms, now): (u64, Duration),
     ) {
         let leader = |view| leaders::leader(header.shard, view);
-        let mut charges = Vec::from_iter(self.lost_turns(header, is_gone));
+        // The first block has no date to compare with, and the shard began about when this process did.
+        let gap = match self.latest.time_ms {
+            0 => now,
+            parent_ms => Duration::from_millis(header.time_ms.saturating_sub(parent_ms)),
+        };
+        let is_recovering = gap < LIMIT && now < self.recovery_ends;
+        if gap >= LIMIT {
+            self.recovery_ends = now + PROMISE;
+        }
+        let mut charges = Vec::from_iter(self.lost_turns(header, is_gone, is_recovering));
         // A header tells of each leader's last turn, so a replica that has just started agrees with its peers.
         for view in (0..=header.view).rev().take(REPLICAS) {
             if header.absent & (1 << leader(view)) == 0 {
@@ -190,14 +215,18 @@ impl Reputation {
     }
 
     /// The charges for the views that this block skips. While most leaders fail, the fault is not theirs.
+    /// Just after an outage most have failed, and so only these views count.
     fn lost_turns(
         &self,
         header: &Header,
         is_gone: impl Fn(u8) -> bool,
+        is_recovering: bool,
     ) -> impl Iterator<Item = Charge> {
         let parents_leader = leaders::leader(header.shard, header.parent_view);
         let failing = self.bench.leaders().fold(header.absent, |absent, it| absent & !(1 << it));
-        let judged = if failing.count_ones() as usize <= REPLICAS / 2 { REPLICAS } else { 0 };
+        let is_rare = failing.count_ones() as usize <= REPLICAS / 2
+            || (is_recovering && header.view - header.parent_view - 1 <= FAULTS as u64);
+        let judged = if is_rare { REPLICAS } else { 0 };
         (header.parent_view + 1..header.view).take(judged).filter_map(move |view| {
             let leader = leaders::leader(header.shard, view);
             let (had_chance_in, chance) = self.chances[usize::from(leader)];
@@ -205,7 +234,7 @@ impl Reputation {
             let blame = match is_gone(leader) {
                 _ if !had_chance && self.latest.absent & (1 << leader) != 0 => return None,
                 true => GONE,
-                false if had_chance && chance == Chance::Refused => FALSE,
+                false if is_recovering || (had_chance && chance == Chance::Refused) => FALSE,
                 false => LOST,
             };
             // The parent is no excuse for a block that came in time, nor for a leader that some have benched.

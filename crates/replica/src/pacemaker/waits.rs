@@ -58,6 +58,6 @@ impl Waits {
 
     /// Notes for how long a peer was present in the view that has just ended.
     pub fn was_present(&mut self, peer: usize, span: Duration) {
-        self.shares[peer] = (self.shares[peer] + span / SHARE_PARTS).min(self.wait());
+        self.shares[peer] = (self.shares[peer] + span / SHARE_PARTS).min(self.wait() - self.slack);
     }
 }

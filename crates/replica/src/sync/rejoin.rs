@@ -289,6 +289,12 @@ impl Synchronizer {
         self.witnesses().into_iter().for_each(|it| it.start_waiting(now));
     }
 
+    /// The peers that have not answered our nonce.
+    pub fn silent_peers(&self) -> Vec<u8> {
+        let peers = self.rejoin.iter().flat_map(|it| (0..).zip(it.peers));
+        peers.filter(|(_, it)| matches!(it, Witness::Unheard)).map(|(peer, _)| peer).collect()
+    }
+
     pub fn is_rejoining(&self) -> bool {
         self.rejoin.is_some()
     }

@@ -17,7 +17,7 @@ use crate::{
     wires::{SHARD, vote_in},
 };
 
-const LIARS: [u8; 2] = [0, 1];
+pub const LIARS: [u8; 2] = [0, 1];
 
 /// The liars are near everyone. As soon as three correct replicas have given up a view, they show the
 /// quorum to all but the next leader. So the rest never vote, and that leader stays short of a quorum.
@@ -85,7 +85,7 @@ async fn attack_17_liars_keep_one_leader_after_another_from_seeing_its_view_begi
 }
 
 /// Drops every block of the liars, and the first of `unlucky`. Returns the views in which a liar got as far as proposing.
-fn withhold_blocks(shard: &Shard, mut unlucky: Option<u8>) -> mpsc::Receiver<u64> {
+pub fn withhold_blocks(shard: &Shard, mut unlucky: Option<u8>) -> mpsc::Receiver<u64> {
     let ((wasted, turns), mut lost) = (mpsc::channel(), None);
     shard.wires.tap(move |_, from, _, message| {
         let view = match message {
