@@ -32,10 +32,10 @@ pub fn upcoming(shard: ShardId, view: u64, absent: u8) -> impl Iterator<Item = u
     (0..REPLICAS as u8).cycle().skip(first).filter(move |index| absent & (1 << index) == 0)
 }
 
-/// A mask that leaves fewer than two replicas says nothing useful.
+/// Most leaders are absent only after an outage. Those will lead again, and the rest may all be liars.
 fn useful(absent: u8) -> u8 {
     let absent = absent % (1 << REPLICAS);
-    if absent.count_ones() as usize + 2 > REPLICAS { 0 } else { absent }
+    if absent.count_ones() as usize > REPLICAS / 2 { 0 } else { absent }
 }
 
 /// [`Header::beat_ms`] for a child of `parent` in `view`. A wait for a failed leader does not count.

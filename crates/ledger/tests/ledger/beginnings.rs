@@ -199,6 +199,7 @@ fn a_shard_that_is_launching_takes_no_date_beyond_its_own_or_a_year_after_the_pl
     for (days, rewind_ms) in [(10, 2 * DAY_MS), (365, 0)] {
         let mut world = launched_late(days);
         world.pass_days(2, "1").play(&format!("rewind {rewind_ms}")).copy(1, 2).play("settle");
+        world.play("block 0 1 2").play(&"wait 1000 \n block 0 1 2 \n".repeat(5));
         let moving = step(&world.amendment(0, Change::Move { cooperative: CooperativeId(1) }));
         world.try_step(1, moving).unwrap();
         assert!(world.ledgers[1].move_progress().is_paused);

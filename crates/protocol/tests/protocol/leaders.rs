@@ -65,3 +65,8 @@ proptest! {
         prop_assert!(first != second && usize::from(first.max(second)) < REPLICAS);
     }
 }
+
+#[test]
+fn after_an_outage_work_also_goes_to_the_leaders_that_it_has_made_absent() {
+    assert_eq!(leaders::expected(&header(0, 0b001_1110), 0, &Timing::local(4)), [1, 2]);
+}

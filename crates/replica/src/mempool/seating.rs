@@ -23,6 +23,9 @@ const REST_BLOCKS: u32 = 8;
 /// The pause between two questions for a shard that has yet to show its term.
 const ASKING_PAUSE: Duration = Duration::from_millis(300);
 
+/// Besides a round trip, the time in which news of an amendment reaches every replica, and a block that was made before that arrives.
+const NEWS_MS: u32 = 20;
+
 #[derive(Default)]
 pub(crate) struct Seating {
     /// By shard, the epoch of the latest term in which it is known to have a final block.
@@ -30,6 +33,8 @@ pub(crate) struct Seating {
     /// That and each shard's latest term at the last tick, and since when they have been the same.
     seen: (Vec<[u32; 2]>, Duration),
     is_rested: bool,
+    /// The epoch that every correct leader has had time to hear of, and the one that it will have by that time.
+    spread: Option<(u32, u32, Duration)>,
     /// How often shards have been asked, and when that is next due.
     asked: (usize, Duration),
 }
@@ -50,6 +55,11 @@ impl Seating {
     /// Returns the questions for shards whose streams have not shown their terms. Of those asked in each, one is correct.
     pub fn tick(&mut self, host: &Host, settled: Branch<'_>, now: Duration) -> Vec<Envelope> {
         let Host { network, me, .. } = host;
+        let way = Duration::from_millis((network.timing().round_trip_ms + NEWS_MS).into());
+        let (epoch, next, due) = self.spread.get_or_insert((0, network.epoch(), now));
+        if *due <= now {
+            (*epoch, *next, *due) = (*next, network.epoch(), now + way);
+        }
         self.shown.resize(network.shards().len(), 0);
         self.note_final(me.shard, settled.header().view);
         settled.next_network().shards().for_each(|it| self.note_final(it, settled.seen_view(it)));
@@ -76,6 +86,11 @@ impl Seating {
         };
         let others = network.shards().filter(|&it| it != me.shard);
         others.filter(|&it| self.is_changing(network, it)).map(ask).collect()
+    }
+
+    /// The network without the news of the last moment, which a correct leader may lack. To go by that is as safe as to hear it later.
+    pub fn commonly_known<'a>(&self, network: &'a Network) -> &'a Network {
+        self.spread.and_then(|(epoch, ..)| network.at(epoch).ok()).unwrap_or(network)
     }
 
     /// Whether this amendment, which no shard is known to have executed, may be.

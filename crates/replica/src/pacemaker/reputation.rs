@@ -224,8 +224,9 @@ impl Reputation {
     ) -> impl Iterator<Item = Charge> {
         let parents_leader = leaders::leader(header.shard, header.parent_view);
         let failing = self.bench.leaders().fold(header.absent, |absent, it| absent & !(1 << it));
-        let is_rare = failing.count_ones() as usize <= REPLICAS / 2
-            || (is_recovering && header.view - header.parent_view - 1 <= FAULTS as u64);
+        // A longer run has a correct leader in it.
+        let is_costly = is_recovering && header.view - header.parent_view - 1 <= FAULTS as u64;
+        let is_rare = is_costly || failing.count_ones() as usize <= REPLICAS / 2;
         let judged = if is_rare { REPLICAS } else { 0 };
         (header.parent_view + 1..header.view).take(judged).filter_map(move |view| {
             let leader = leaders::leader(header.shard, view);
@@ -234,7 +235,7 @@ impl Reputation {
             let blame = match is_gone(leader) {
                 _ if !had_chance && self.latest.absent & (1 << leader) != 0 => return None,
                 true => GONE,
-                false if is_recovering || (had_chance && chance == Chance::Refused) => FALSE,
+                false if is_costly || (had_chance && chance == Chance::Refused) => FALSE,
                 false => LOST,
             };
             // The parent is no excuse for a block that came in time, nor for a leader that some have benched.

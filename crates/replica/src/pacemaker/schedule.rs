@@ -99,11 +99,13 @@ impl Schedule<'_> {
             .or(built.map(|(_, weight)| weight))
     }
 
-    /// Without those that missed their last turn, or will be skipped in their next.
+    /// Without those that will be skipped. One that has only missed its last turn, as in an outage, will propose.
     fn upcoming_leaders(&self) -> impl Iterator<Item = u8> + use<> {
-        let gone = (0..REPLICAS as u8).filter(|&index| self.pacemaker.timer.is_gone(index));
-        let absent = gone.fold(self.chain.tip().absent, |absent, index| absent | 1 << index);
-        leaders::upcoming(self.pacemaker.me.shard, self.open_view(), absent)
+        let Pacemaker { timer, reputation, me, .. } = self.pacemaker;
+        let gone = (0..REPLICAS as u8).filter(|&index| timer.is_gone(index));
+        let benched = reputation.bench.leaders().filter(|it| self.chain.tip().absent & 1 << it != 0);
+        let skipped = gone.chain(benched).fold(0, |skipped, index| skipped | 1 << index);
+        leaders::upcoming(me.shard, self.open_view(), skipped)
     }
 
     /// The two reachable proposers, unless work can stay here.

@@ -491,6 +491,29 @@ async fn a_terms_first_block_comes_on_time_and_its_newcomer_waits_for_it() {
     assert_eq!(new.iter().find(|it| it.2.kind == VoteKind::Nullify), None);
 }
 
+#[tokio::test(start_paused = true)]
+async fn news_of_another_shards_term_that_overtakes_a_block_costs_its_leader_no_view() {
+    let mut it = Changing::nominate_in(OTHER, Shard::one_of_two().await, &[6]).await;
+    it.pass(seating(OTHER, 6));
+    let news = PeerMessage::Amended(it.shard.enacted_by(OTHER, &it.network).into());
+    let ((given_up, views), mut raced) = (mpsc::channel(), None);
+    it.shard.wires.tap(move |wires, from, to, message| {
+        if let PeerMessage::Plan(plan) = message
+            && !plan.inputs.deliveries.is_empty()
+            && *raced.get_or_insert(plan.view) == plan.view
+        {
+            wires.say(from, to, &news, Duration::ZERO);
+        }
+        let vote = vote_in(message).filter(|(vote, _)| Some(vote.view) == raced);
+        vote.into_iter().for_each(|(vote, _)| _ = given_up.send(vote.kind == VoteKind::Nullify));
+        wires.say(from, to, message, Duration::from_millis(1));
+        false
+    });
+    Participant::new(&it.shard.wires).step_until_it_has_sent();
+    sleep(2 * SECOND).await;
+    assert_eq!(BTreeSet::from_iter(views.try_iter()), [false].into());
+}
+
 /// Two of the leaders hear nothing of the change, and no block executes it.
 #[tokio::test(start_paused = true)]
 async fn a_shard_takes_no_slice_under_keys_that_it_has_only_heard_to_be_retired() {
