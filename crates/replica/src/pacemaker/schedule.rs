@@ -103,7 +103,8 @@ impl Schedule<'_> {
     fn upcoming_leaders(&self) -> impl Iterator<Item = u8> + use<> {
         let Pacemaker { timer, reputation, me, .. } = self.pacemaker;
         let gone = (0..REPLICAS as u8).filter(|&index| timer.is_gone(index));
-        let benched = reputation.bench.leaders().filter(|it| self.chain.tip().absent & 1 << it != 0);
+        let benched =
+            reputation.bench.leaders().filter(|it| self.chain.tip().absent & 1 << it != 0);
         let skipped = gone.chain(benched).fold(0, |skipped, index| skipped | 1 << index);
         leaders::upcoming(me.shard, self.open_view(), skipped)
     }
