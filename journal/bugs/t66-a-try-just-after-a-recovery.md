@@ -14,9 +14,13 @@ Seed 860029 at 693963a6a, one of 60, is alike. The source makes no block from 8.
 **The wrong guess that kept it open.** This entry used to say that a ledger cannot tell its own outage from a time without requests, since neither makes blocks.
 But an idle shard makes a block in each heartbeat, which is a second at most. A longer step of its clock is an outage.
 
-**Fix.** Format 4 already had a rest after a handover, in `rested_ms`. A shard now also rests for 5 s after a step of `silence_limit_ms` or more, and after any of its streams has been that silent.
-By then a client has had each waiting transfer started or cancelled. A shard that rests begins no try, ends its own, and declines another's, as it does for a fence or a date.
+**Fix.** Format 4 already had a rest after a handover, in `rested_ms`. A shard now also rests for 5 s after a step of 4 s or more, and after any of its streams has been silent for as long.
+By then a client has had each waiting transfer started or cancelled. A shard that rests begins no try. It ends a first try, its own or another's, as it does for a fence or a date.
 Declining matters because a source that owes a stalled shard nothing never notices that outage. No state or message is new.
+
+**A first version let liars put a move off for ever.** It took a step of `silence_limit_ms` for an outage, and let a resting shard decline every try.
+In seed 11 of `sim --amendments --moves --reservations --once-keys` liars dated their blocks 2.5 s ahead, some shard was always resting, and a move took 50 s.
+So the step is now beyond what a false date gives, and only a first try is declined. `another_shard_whose_outages_recur_puts_a_move_off_only_once` tests that.
 
 The model of moves let a shard decline only for a fence. It now lets any shard decline at any time before it has answered, and finds no harm.
 
@@ -24,5 +28,5 @@ The model of moves let a shard decline only for a fence. It now lets any shard d
 Seeds make a poor test here: any change of timing gives other runs, and none of the seeds 870000 to 870119 failed at 61b9ab97, where the longest wait was 9,883 ms.
 Nine of the ledger's scripts and the harness's `commit_move` had let seconds or days pass without a block before a move. They now make blocks meanwhile.
 
-**Cost.** A move begins up to 5 s later after an outage, or after a leap of the date. Outages that recur every few seconds put it off for as long as they last.
+**Cost.** A move begins up to 5 s later after an outage, or after a leap of the date. Outages that the source notices every few seconds put it off for as long as they last.
 A declined try still holds the cooperative's transfers at the source, for two hops between shards. The delay was never a wrong answer.

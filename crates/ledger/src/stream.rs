@@ -198,6 +198,10 @@ impl Stream {
         }
     }
 
+    pub fn silence_ms(&self) -> u64 {
+        self.counts.silence_ms
+    }
+
     /// Whether the other shard keeps up well enough to be sent a new transfer.
     pub fn keeps_up(&self, rules: &Rules) -> bool {
         self.counts.silence_ms < rules.silence_limit_ms.into()

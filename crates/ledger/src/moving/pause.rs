@@ -14,7 +14,7 @@
 //! then holds the same requests back until the destination says that the cooperative has arrived.
 //!
 //! Only the source times out. It then rests, and tries again with more patience. A cancellation is never held back.
-//! From format 4 on, any shard also rests after a handover or an outage. It then begins no try, and ends or declines any that it has not answered.
+//! From format 4 on, any shard also rests after a handover or an outage. It then begins no try, and ends or declines a first one that it has not answered.
 //!
 //! # Invariants
 //!
@@ -59,6 +59,9 @@ const REST_AFTER_MOVE_MS: u64 = 1_000;
 /// And for this long after an outage, its own or another shard's. The transfers that have waited through that have little of their
 /// 10 s left, and a client goes on trying for so long.
 const REST_AFTER_OUTAGE_MS: u64 = 5_000;
+
+/// So long without a block, or an acknowledgement, is an outage. A liar that only dates its block ahead cannot feign one.
+const OUTAGE_MS: u64 = 4_000;
 
 /// The destination's booked date must rise to the source's, for all of its cooperatives. So the source names the date that it will book
 /// in this time, and ends a try that goes beyond that. The destination declines unless it will book as much in twice the time.
@@ -318,11 +321,10 @@ impl Execution<'_> {
     ///
     /// Even an idle shard makes a block each second, so a long step of its clock is an outage.
     pub(crate) fn rest_from_moves(&mut self, parent: &Header, step_ms: u64) {
-        let (rules, Books { format_4, added, timers, streams, .. }) =
-            (self.network.rules(), &mut self.books);
+        let Books { format_4, added, timers, streams, .. } = &mut self.books;
         let Some(own) = format_4 else { return };
-        let was_down = parent.height > 0 && step_ms >= rules.silence_limit_ms.into();
-        if was_down || !streams.iter().all(|it| it.keeps_up(rules)) {
+        let was_down = parent.height > 0 && step_ms >= OUTAGE_MS;
+        if was_down || streams.iter().any(|it| it.silence_ms() >= OUTAGE_MS) {
             own.rested_ms = timers.elapsed_ms() + REST_AFTER_OUTAGE_MS;
         } else if !added.pauses.awaited.is_empty() {
             own.rested_ms = own.rested_ms.max(timers.elapsed_ms() + REST_AFTER_MOVE_MS);
@@ -343,9 +345,10 @@ impl Execution<'_> {
         let Some(pause) = self.books.added.pauses.pause.clone() else { return };
         let is_fenced =
             self.books.amending.fence.as_ref().map(|it| it.round) >= Some(pause.attempt.round);
-        // One that awaits a cooperative will answer once that has come.
+        // One that awaits a cooperative will answer once that has come. Only a first try ends so, or some shard might always be resting.
         let is_resting = self.books.is_resting(self.books.timers.elapsed_ms())
-            && self.books.added.pauses.awaited.is_empty();
+            && self.books.added.pauses.awaited.is_empty()
+            && pause.attempt.failures == 0;
         let must_end = is_fenced || is_resting;
         if pause.source == shard {
             let is_late = self.books.timers.witnessed_ms() >= self.books.added.pauses.deadline_ms;

@@ -198,6 +198,13 @@ fn nor_if_it_was_the_sources_own() {
 }
 
 #[test]
+fn another_shard_whose_outages_recur_puts_a_move_off_only_once() {
+    let mut world = copied();
+    assert!(!world.idle(5, "1 2").begin_pause().play("settle").offer_move());
+    world.idle(9, "1 2").begin_pause().end_move().aftermath();
+}
+
+#[test]
 fn a_source_whose_blocks_are_slow_waits_longer_but_never_over_three_seconds() {
     let mut world = copied();
     world.play("wait 500 \n block 1").begin_pause().play("wait 2999 \n block 1 1 1");

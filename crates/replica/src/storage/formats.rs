@@ -33,7 +33,7 @@ use crate::{
 const STORED: &[(u32, [&str; 4])] = &[
     (2, ["406e3f501d2a141f", "baeab190243f7bcf", "68af902d951260f1", "9b51459d5df16932"]),
     (3, ["a94fdb4a1091bdb9", "060fb9524c838dad", "e342f2b2512e93d5", "b2eaac0aa9416096"]),
-    (4, ["3b543c34e8268b07", "c020eb3c5a1befb5", "14e7488f42b328ec", "db64228ec2daf36e"]),
+    (4, ["80663a45fc54005a", "0028b6ff78724e1a", "55284e9701a835f8", "7629ca99576ff664"]),
 ];
 
 /// The digests of all that the newest format's log and its backup's head can hold.
