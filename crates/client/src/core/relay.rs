@@ -5,6 +5,9 @@
 //! nearer. A relay that another replica has outdone is barred for a while, and for longer if it
 //! has only just come back, since a liar can be near.
 //!
+//! While home is short of CPU, each of its replicas is late now and then, so a relay that still brings proofs keeps its place.
+//! A change would cost a lookup of every open call, and one more subscriber at every other shard.
+//!
 //! A relay does not check certificates until it is told of a false one. So the first false proof is
 //! blamed on nobody, and one that comes once the relay must be checking is the relay's own lie.
 
@@ -31,6 +34,8 @@ const WARNING_TIME: Duration = Duration::from_secs(2);
 pub struct Relay {
     /// The relay, and since when.
     holder: Option<(ReplicaId, Moment)>,
+    /// When it was last the first with another shard's proof.
+    served_at: Option<Moment>,
     /// How much sooner than the relay a replica must answer to be nearer. Zero in a network of one site.
     margin: Duration,
     survey: Survey,
@@ -67,7 +72,13 @@ pub enum Verdict {
 impl Relay {
     pub fn new(timing: &Timing) -> Self {
         let margin = Duration::from_millis(timing.crossing_ms());
-        Self { holder: None, margin, survey: Survey::default(), records: Default::default() }
+        Self {
+            holder: None,
+            served_at: None,
+            margin,
+            survey: Survey::default(),
+            records: Default::default(),
+        }
     }
 
     pub fn holder(&self) -> Option<ReplicaId> {
@@ -75,7 +86,19 @@ impl Relay {
     }
 
     pub fn appoint(&mut self, now: Moment, replica: ReplicaId) {
-        self.holder = Some((replica, now));
+        (self.holder, self.served_at) = (Some((replica, now)), None);
+    }
+
+    /// Notes that a replica was the first with another shard's proof.
+    pub fn served(&mut self, now: Moment, replica: ReplicaId) {
+        if self.holder() == Some(replica) {
+            self.served_at = Some(now);
+        }
+    }
+
+    /// Whether the relay has been that within so long.
+    pub fn has_served_within(&self, now: Moment, period: Duration) -> bool {
+        self.served_at.is_some_and(|at| now < at + period)
     }
 
     /// Ends the relay's term because another replica has outdone it. Returns whether it did.

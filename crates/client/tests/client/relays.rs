@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use tallyport_client::{Config, Credentials};
 use tallyport_protocol::{
-    CooperativeId, Outcome, REPLICAS, ReplicaId, RequestId, ShardId, SignedRequest,
+    AccountId, CooperativeId, Outcome, REPLICAS, ReplicaId, RequestId, ShardId, SignedRequest,
     wire::{ToClient, ToReplica},
 };
 use tokio::{spawn, time::Instant};
@@ -110,6 +110,55 @@ async fn a_proof_is_overdue_later_if_home_has_slowed_down_but_not_if_it_is_idle_
         commit(20, &request);
         assert_eq!(stage.heard_after(500).await.looked_up(&request).is_empty(), is_patient);
         assert_ne!(stage.heard_after(1_000).await.looked_up(&request), []);
+    }
+}
+
+/// A gateway that has seen blocks up to 20, each of them busy and this long after the last.
+async fn gateway_at_beat(beat_ms: u16) -> (Stage, ReplicaId, ReplicaId) {
+    let (stage, relay, standby) = gateway(Shards::new(16)).await;
+    for height in 10..=20 {
+        let request = stage.transfer(&[0]);
+        let call = stage.client.submit(request.clone());
+        stage.say(relay, busy_commit(&stage, (height, beat_ms), &request));
+        call.await.unwrap();
+    }
+    (stage, relay, standby)
+}
+
+fn busy_commit(stage: &Stage, (height, beat_ms): (u64, u16), request: &SignedRequest) -> Block {
+    let mut block = stage.shards.commit(HOME, height, request);
+    let mut header = block.finality.certified.header;
+    (header.view, header.parent_view) = (height, height - 1);
+    (header.decided, header.beat_ms) = (100 * height, beat_ms);
+    block.finality.certified = stage.shards.certify(header);
+    block
+}
+
+#[tokio::test(start_paused = true)]
+async fn the_relay_of_a_pressed_home_keeps_its_place_for_as_long_as_it_brings_proofs() {
+    for brings_proofs in [true, false] {
+        let (stage, relay, standby) = gateway_at_beat(200).await;
+        let [late, other] = [(); 2].map(|()| stage.transfer(&[1]));
+        let calls = [&late, &other].map(|it| stage.client.submit(it.clone()));
+        stage.say(relay, busy_commit(&stage, (21, 200), &late));
+        stage.say(relay, busy_commit(&stage, (22, 200), &other));
+        assert_ne!(stage.heard_after(1_200).await.looked_up(&late), []);
+        if brings_proofs {
+            stage.say(relay, stage.shards.commit(ABROAD, 11, &other));
+        }
+        stage.say(standby, stage.shards.commit(ABROAD, 12, &late));
+        assert_eq!(appointed(&stage.heard_after(5).await).is_empty(), brings_proofs);
+        drop(calls);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_read_is_put_to_a_second_replica_later_if_home_is_pressed() {
+    for (beat_ms, asked) in [(1, 2), (200, 1)] {
+        let (stage, ..) = gateway_at_beat(beat_ms).await;
+        let _read = spawn(stage.client.balance(AccountId::new(0, 0)));
+        let heard = stage.heard_after(150).await;
+        assert_eq!(heard.by(|it| matches!(it, ToReplica::Read { .. })).len(), asked);
     }
 }
 
