@@ -49,7 +49,7 @@ const CROWD: usize = 4;
 /// How long a replica has to obey a signal. A sync to a busy disk cannot be interrupted.
 const EXIT_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// For how many milliseconds a replica's allocator keeps freed memory. At its usual second, whatever a replica
+/// For how many milliseconds a server's allocator keeps freed memory. At its usual second, whatever a server
 /// needs only now and then, such as for a segment, is given to the kernel and faulted in again each time.
 pub const PURGE_DELAY: (&str, &str) = ("MIMALLOC_PURGE_DELAY", "10000");
 

@@ -3,7 +3,7 @@
 use std::{io, os::unix::process::CommandExt, path::PathBuf, process, thread};
 
 use anyhow::Result;
-use tallyport::{deploy::party, folder::news, local::PURGE_DELAY};
+use tallyport::{deploy::party, folder::news};
 use tallyport_protocol::LiveNetwork;
 use tallyport_replica::{Error, Folder, serve};
 

@@ -6,11 +6,9 @@ use std::{
     process::{self, Command},
 };
 
-use crate::answer::{Verdict, warn};
+use tallyport::local::PURGE_DELAY;
 
-/// For how many milliseconds the allocator keeps freed memory. At its usual second, whatever a server
-/// needs only now and then, such as for a segment, is given to the kernel and faulted in again each time.
-const PURGE_DELAY: (&str, &str) = ("MIMALLOC_PURGE_DELAY", "10000");
+use crate::answer::{Verdict, warn};
 
 /// The command that this process was started with.
 pub fn this_process() -> io::Result<Command> {
