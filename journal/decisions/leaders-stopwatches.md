@@ -44,6 +44,9 @@ Seven replicas in simulated time, 20 ms apart, and a reservation of 60 s. All cl
 | 30 s | 60.7 s | 66.2 s |
 | 7 s back | 123.3 s | 62.2 s |
 
+**A regression, which an independent test by a language model found.** The first version cut a leader's stored count down to its claim. While the date stands still after a short fall, the claim is low, so the leader lost all that it had timed. With clocks that swung by 3 s each second, a reservation of 15 s lasted 91 s. Now only the claim is cut. In the test, such swings make a reservation of 60 s last 73 to 78 s, where it had not ended after 100 s.
+The rest is time that a leader counts while the date stands still. Keeping that as credit would let a later jump end a newer reservation early, so it is dropped.
+
 ## Cost
 
 - A leader cannot tell which part of a step of over 10 s was a jump, so it takes all of it off its stopwatch. It then loses the time since the latest witnessed one: 0.7 s a jump above.

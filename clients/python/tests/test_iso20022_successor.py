@@ -163,3 +163,21 @@ def test_putting_slow_clocks_right_after_the_switch_frees_no_id_of_format_2(
             lambda: b"earlier network" in client.send_iso20022(pacs008(restamped(paid))),
         )
         assert client.account("1:7").balance == OPENING - 700
+
+
+def test_nor_does_a_move_after_that(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    slow_minutes = -10 * 24 * 60
+    monkeypatch.setenv("FAKETIME", f"{slow_minutes}m")
+    flags = f"--shards 1 --cooperatives 3 --currency EUR --in-format 2 --port {free_ports(14)}"
+    with Dev(tmp_path, f"--gateways 1 {flags}") as dev, dev.client(1) as client:
+        paid = payment("1:7", "0:9", "1")
+        slow = paid | {"AccptncDtTm": in_minutes(slow_minutes)}
+        assert statuses(client, pacs008(slow)) == ["ACSC"]
+        dev.run("amend format 3 --without-counting --timeout 60")
+    monkeypatch.setenv("FAKETIME", "+0h")
+    with Dev(tmp_path, "--no-gateways") as dev:
+        dev.run("amend add-shard --timeout 100")
+        dev.run("amend move 1 --to 1 --timeout 100")
+    with Dev(tmp_path, "--gateways 1") as dev, dev.client(1) as client:
+        assert statuses(client, pacs008(restamped(paid))) == ["RJCT AM05"]
+        assert client.account("1:7").balance == OPENING - 100

@@ -75,6 +75,8 @@ def test_what_was_decided_before_the_switch_keeps_its_outcome(
             assert statuses(client, message) == [expected], message
         for more in {}, {"OrgnlUETR": paid["PmtId"]["UETR"]}:
             assert first_status(client, pacs028(restamped(paid), **more)) == "PDNG"
+        question = pacs028(restamped(unfiled), OrgnlUETR=unfiled["PmtId"]["UETR"])
+        assert first_status(client, question) == "PDNG"
         gateway.wipe()
         gateway.start()
     assert statuses(client, pacs008(payment("1:7", "0:9", "1"))) == ["ACSC"]

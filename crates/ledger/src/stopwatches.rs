@@ -2,7 +2,7 @@
 //!
 //! Dates cannot tell a short jump from a slow block. So each block has a reading of its leader's **stopwatch**, and each
 //! leader has its own count of the steady time, which gains no more between its turns than its stopwatch has.
-//! That count is all that it claims, so a jump brings no deadline nearer.
+//! That count is the most that it claims, so a jump brings no deadline nearer.
 //!
 //! New deadlines are set from the sum of the date's steps. Once f + 1 leaders find that sum ahead of their counts, it stands
 //! still for as long. Liars can neither hasten a deadline nor hold the sum back by more than a correct leader would.
@@ -51,15 +51,17 @@ impl Stopwatches {
         self.surplus_ms -= stood_ms;
         clock.advance(step_ms - stood_ms);
 
-        let dated_ms = clock.now_ms().saturating_sub(self.surplus_ms + timers.ahead_ms());
+        let summed_ms = clock.now_ms().saturating_sub(self.surplus_ms);
+        let dated_ms = summed_ms.saturating_sub(timers.ahead_ms());
         let turn = &mut self.turns[usize::from(leader)];
         let count_ms = turn.zip(reading_ms).map_or(dated_ms, |(last, reading_ms)| {
             let timed_ms = last.count_ms.saturating_add(reading_ms.saturating_sub(last.reading_ms));
-            timed_ms.max(clock.witnessed_ms()).min(dated_ms)
+            timed_ms.max(clock.witnessed_ms()).min(summed_ms)
         });
-        let lag_ms = dated_ms - count_ms;
+        let lag_ms = dated_ms.saturating_sub(count_ms);
         *turn = reading_ms.map(|reading_ms| Turn { reading_ms, count_ms, lag_ms });
-        clock.claim(leader, count_ms);
+        // Its count keeps what it has timed, although its clock has fallen behind the date.
+        clock.claim(leader, count_ms.min(dated_ms));
         self.agree_on_surplus();
     }
 

@@ -128,10 +128,10 @@ impl Client {
         self.with_jumps(shard, pulse.height, read).await
     }
 
-    /// How far a shard's leaps up to a block have [put off](Jump::leapt_ms) the end of a period that began before format 3.
-    pub async fn leapt_ms(&self, block: &Header, end_ms: u64) -> Result<u64, Error> {
+    /// How far a shard's leaps up to a height have [put off](Jump::leapt_ms) the end of a period that began before format 3.
+    pub async fn leapt_ms(&self, shard: ShardId, height: u64, end_ms: u64) -> Result<u64, Error> {
         let read = |jumps: &[&Jump]| Jump::leapt_ms(jumps.iter().copied(), end_ms);
-        self.with_jumps(block.shard, block.height, read).await
+        self.with_jumps(shard, height, read).await
     }
 
     /// A cooperative's calendar as of a statement's block.

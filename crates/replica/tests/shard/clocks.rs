@@ -101,9 +101,12 @@ async fn a_correct_leader_says_how_far_a_liar_has_put_block_time_ahead() {
 
 #[tokio::test(start_paused = true)]
 async fn a_reservation_lasts_its_time_however_the_clocks_jump() {
-    for (round_trip_ms, jump_ms) in [0, 20].into_iter().flat_map(|trip_ms| {
-        [0, 300, 2_000, 7_000, 9_000, 30_000, -7_000].map(|jump_ms| (trip_ms, jump_ms))
-    }) {
+    let nine = [0, 300, 2_000, 7_000, 9_000, 30_000, -7_000].map(|it| (vec![it; 9], 30));
+    let swings = [([-3_000, 3_000].repeat(50), 10)];
+    for (round_trip_ms, (jumps_ms, gap_tenths)) in
+        [0, 20].into_iter().flat_map(|it| nine.iter().chain(&swings).map(move |case| (it, case)))
+    {
+        let (jump_ms, mut jumps_ms) = (jumps_ms[0], jumps_ms.iter());
         let mut shard = Shard::new(round_trip_ms).await;
         sleep(Duration::from_secs(10)).await;
         let mut request = shard.transfer(shard.wires.true_date_ms(), 1).request;
@@ -117,14 +120,18 @@ async fn a_reservation_lasts_its_time_however_the_clocks_jump() {
             sleep(Duration::from_millis(100)).await;
             if shard.status(6).await.tip.unwrap().header.decided == 2 {
                 break;
-            } else if tenths % 30 == 0 && tenths < 300 {
+            } else if tenths % gap_tenths == 0
+                && let Some(jump_ms) = jumps_ms.next()
+            {
                 shard.wires.state().skews_ms.iter_mut().for_each(|it| *it += jump_ms);
             }
             assert!(tenths < 1_000, "it does not end, with jumps of {jump_ms} ms");
         }
         let lasted_ms = began.elapsed().as_millis();
-        println!("{round_trip_ms} ms apart, nine jumps of {jump_ms} ms: {lasted_ms} ms");
-        assert!((60_000..70_000).contains(&lasted_ms));
+        println!("{round_trip_ms} ms apart, jumps of {jump_ms} ms: {lasted_ms} ms");
+        // Under swings the date stands still for half of the time, and some of that is lost.
+        let most_ms = if *gap_tenths < 30 { 80_000 } else { 70_000 };
+        assert!((60_000..most_ms).contains(&lasted_ms));
         ALL.for_each(|index| shard.kill(index));
     }
 }

@@ -153,7 +153,7 @@ impl Source {
     /// How far a shard's leaps up to its [state](Self::state) have [put off](Jump::leapt_ms) the end of a period.
     pub async fn leapt_ms(&self, state: &Header, end_ms: u64) -> Result<u64> {
         if let Some(running) = self.running.get() {
-            return Ok(running.client.leapt_ms(state, end_ms).await?);
+            return Ok(running.client.leapt_ms(state.shard, state.height, end_ms).await?);
         }
         let archive = self.archives.iter().find(|it| it.shard() == state.shard);
         let jumps = stored_jumps(archive.expect("its state was read")).await?;

@@ -386,22 +386,33 @@ impl Clerk {
         Ok(block.switch.is_some())
     }
 
-    /// How far leaps have put the register's end off, as of a block. The shard is asked only if its date may have jumped.
+    /// How far leaps have put the register's end off, as of a block. Shards are asked only if the date may have jumped.
     async fn leapt_ms(&self, block: &Statement, dates: &EarlierDates) -> Result<u64, Error> {
         let is_current = |it: &&Closing| {
             block.time_ms.checked_sub(it.seen_ms).is_some_and(|step_ms| step_ms <= Jump::LEAP_MS)
         };
         let known_ms = self.closed.lock().as_ref().filter(is_current).map(|it| it.leapt_ms);
-        match known_ms {
-            _ if block.switch.is_none() => Ok(0),
-            Some(leapt_ms) => Ok(leapt_ms),
-            None => {
-                let end_ms = dates.furthest_ms().saturating_add(KEPT_MINUTES * MINUTE_MS);
-                let (client, home) = (&self.ledger.client, self.ledger.shard());
-                let latest = client.latest(home).ok_or(Error::Unavailable(home))?;
-                client.leapt_ms(&latest.header, end_ms).await
+        if let Some(leapt_ms) = known_ms.or(block.switch.is_none().then_some(0)) {
+            return Ok(leapt_ms);
+        }
+        let Ledger { client, cooperative } = &self.ledger;
+        let (network, mut leapt_ms) = (client.network(), 0);
+        // Its time on each home began no later than these dates. The older homes matter only within five days of that.
+        let began =
+            iter::once(dates.furthest_ms()).chain(block.departures.iter().map(|it| it.last_ms));
+        let stays = Vec::from_iter(network.stays(*cooperative).iter().zip(began));
+        for (stay, began_ms) in stays.into_iter().rev() {
+            let height = match client.latest(stay.shard) {
+                Some(seen) if stay.shard == self.ledger.shard() => seen.header.height,
+                _ => client.pulse(stay.shard).await?.height,
+            };
+            let end_ms = began_ms.saturating_add((KEPT_MINUTES + 1) * MINUTE_MS);
+            leapt_ms += client.leapt_ms(stay.shard, height, end_ms).await?;
+            if end_ms.saturating_add(leapt_ms) < block.time_ms {
+                break;
             }
         }
+        Ok(leapt_ms)
     }
 
     /// The dates of format 2 as of a block, as far as they still matter.
