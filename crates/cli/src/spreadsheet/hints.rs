@@ -14,8 +14,14 @@ use super::currency;
 const WORDS: &str = "ALL AMD BAM BOB BOV CHE COP COU CUP DOP ERN GEL ILS LAK MAD MOP MUR NAD NIO PAB PEN PHP RON \
                      RUB SAR SOS TOP TRY VED VES YER";
 
+/// Codes that are seldom anything else, but can begin a name.
+const FIRST_NAMES: &str = "KES";
+
 const DEBITS: &str = "debit dbit débit débito debet addebito lastschrift deduction deduct abzug \
                       retenue chargeback clawback";
+
+/// No currency's name has more words.
+const LONGEST_NAME: usize = 6;
 
 /// What comes before a currency.
 const ANNOUNCERS: &str = "in en currency";
@@ -59,6 +65,8 @@ pub struct Hint {
     pub text: String,
     pub meaning: Meaning,
     pub is_sure: bool,
+    /// Among names it is not sure after all, as in `Kim (Won)`.
+    pub may_be_name: bool,
 }
 
 pub enum Meaning {
@@ -73,6 +81,9 @@ pub enum Meaning {
 #[derive(Clone, Copy)]
 struct Place {
     is_phrase: bool,
+    /// It stands where a unit would: after its phrase's other words, or after `_`.
+    is_last: bool,
+    is_joined: bool,
     /// It follows a word such as `in`.
     is_announced: bool,
     is_in_brackets: bool,
@@ -87,6 +98,7 @@ pub fn hints(whole: &str) -> Vec<Hint> {
     let (is_in_prose, is_beside_money) = (text.contains(char::is_lowercase), text != whole);
     let is_inside =
         |it: char| it.is_alphanumeric() || is_sign(it) || " \u{a0}.\u{fffd}".contains(it);
+    let mut is_joined = false;
     for piece in text.split_inclusive(|it| !is_inside(it)) {
         let words = piece.trim_end_matches(|it| !is_inside(it)).split_whitespace();
         let words = Vec::from_iter(words.map(|it| it.trim_matches('.')));
@@ -95,20 +107,24 @@ pub fn hints(whole: &str) -> Vec<Hint> {
             |it: &&str| !it.contains(|it: char| !it.is_numeric()) || is_among(ANNOUNCERS, it);
         let mut at = 0;
         for phrase in words.split(is_break) {
-            let is_announced = |at: usize| at > 0 && is_among(ANNOUNCERS, words[at - 1]);
-            let is_set_off = is_in_brackets || is_announced(at);
-            for word in phrase {
-                let is_announced = is_announced(at);
-                let is_phrase = phrase.len() == 1;
-                hints.extend(of_word(
-                    word,
-                    Place { is_phrase, is_announced, is_in_brackets, is_in_prose, is_beside_money },
-                ));
+            for (index, word) in phrase.iter().enumerate() {
+                let is_announced = |at: usize| at > 0 && is_among(ANNOUNCERS, words[at - 1]);
+                let place = Place {
+                    is_phrase: phrase.len() == 1,
+                    is_last: index + 1 == phrase.len(),
+                    is_joined,
+                    is_announced: is_announced(at),
+                    is_in_brackets,
+                    is_in_prose,
+                    is_beside_money,
+                };
+                hints.extend(of_word(word, place));
+                hints.extend(of_name(&phrase[..=index], place));
                 at += 1;
             }
-            hints.extend(of_name(phrase, is_set_off));
             at += 1;
         }
+        is_joined = piece.ends_with('_');
     }
     hints
 }
@@ -127,8 +143,9 @@ fn without_decimals(text: &str) -> String {
 }
 
 fn of_word(word: &str, place: Place) -> Option<Hint> {
-    let hint =
-        |text: &str, meaning, is_sure| Some(Hint { text: text.to_owned(), meaning, is_sure });
+    let hint = |text: &str, meaning, is_sure| {
+        Some(Hint { text: text.to_owned(), meaning, is_sure, may_be_name: false })
+    };
     let (bare, lower) = (word.trim_matches(char::is_numeric), word.to_lowercase());
     // So placed, even `R` and `all` may be currencies.
     let is_set_off = place.is_phrase && (place.is_announced || place.is_in_brackets);
@@ -141,12 +158,16 @@ fn of_word(word: &str, place: Place) -> Option<Hint> {
         hint(word, Meaning::Undecoded, false).filter(|_| bare.chars().count() <= longest)
     } else if let Some(code) = currency::of_code(word).map(|it| it.code()) {
         let is_code = !is_among(WORDS, word);
-        let is_sure = (word == code && (is_code || is_set_off || place.is_announced || is_priced))
-            || (word == lower && is_code);
+        let is_plain = is_code && (word == code || word == lower);
+        let is_marked = word == code && (place.is_announced || is_priced);
+        let is_sure = is_plain || is_marked || (is_set_off && (is_code || word == code));
         let is_meant = is_set_off
             || (word == code && place.is_in_prose)
-            || (place.is_phrase && (word == code || is_code));
-        hint(word, Meaning::Currency(vec![code]), is_sure).filter(|_| is_sure || is_meant)
+            || (place.is_last && (word == code || is_code || place.is_joined));
+        let begins_name = is_among(FIRST_NAMES, word) && !place.is_last && !place.is_in_prose;
+        let may_be_name = !is_marked && (!is_plain || begins_name);
+        let hint = hint(word, Meaning::Currency(vec![code]), is_sure)?;
+        (is_sure || is_meant).then_some(Hint { may_be_name, ..hint })
     } else if let Some(codes) = SIGNS.get(&lower) {
         let is_usual =
             word.len() > 1 && currency::signs().any(|it| it.0.trim_end_matches('.') == word);
@@ -164,20 +185,29 @@ fn of_word(word: &str, place: Place) -> Option<Hint> {
     }
 }
 
-/// A phrase that has only words of a currency's name, as `US dollar` and `Swiss francs` have.
-fn of_name(phrase: &[&str], is_set_off: bool) -> Option<Hint> {
-    let words = Vec::from_iter(phrase.iter().map(|it| it.replace('.', "").to_lowercase()));
-    let unit = words.last()?;
-    let mut named = UNITS.get(unit).or_else(|| UNITS.get(unit.strip_suffix('s')?))?.clone();
-    named.retain(|&it| {
-        let is_its = |word: &String| {
-            words_of(it).contains(word) || it.code()[..2].eq_ignore_ascii_case(word)
+/// The currency's name with which some words end, as `Salary US Dollar` does. A bare unit must be a whole phrase.
+fn of_name(words: &[&str], place: Place) -> Option<Hint> {
+    let mut backwards = words.iter().rev().map(|it| it.replace('.', "").to_lowercase());
+    let unit = backwards.next()?;
+    let mut named = UNITS.get(&unit).or_else(|| UNITS.get(unit.strip_suffix('s')?))?.clone();
+    let mut length = 1;
+    for word in backwards.take(LONGEST_NAME) {
+        let has_it = |it: &Currency| {
+            words_of(*it).contains(&word) || it.code()[..2].eq_ignore_ascii_case(&word)
         };
-        words[..words.len() - 1].iter().all(is_its)
-    });
-    let meaning = Meaning::Currency(named.iter().map(Currency::code).collect());
-    let is_sure = is_set_off || words.len() > 1;
-    (!named.is_empty()).then(|| Hint { text: phrase.join(" "), meaning, is_sure })
+        if !named.iter().any(has_it) {
+            break;
+        }
+        named.retain(has_it);
+        length += 1;
+    }
+    let may_be_name = length == 1 && !place.is_announced;
+    (length > 1 || place.is_phrase).then(|| Hint {
+        text: words[words.len() - length..].join(" "),
+        meaning: Meaning::Currency(named.iter().map(Currency::code).collect()),
+        is_sure: !may_be_name || place.is_in_brackets,
+        may_be_name,
+    })
 }
 
 /// Whether Unicode calls it a currency's symbol.

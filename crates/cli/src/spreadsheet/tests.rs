@@ -644,3 +644,36 @@ fn a_currency_that_is_also_a_word_refuses_the_file_among_other_words() {
     let own = with_column("Salary (KES)", ["Salary (KES)", "Salary (KSh)"]);
     assert_eq!(open(own, &major(Some("KES"))).err(), None);
 }
+
+#[test]
+fn a_currency_refuses_the_file_after_other_words_and_beside_the_networks_own() {
+    let columns = [
+        ["Wages", "Salary US Dollar"],
+        ["Wages", "Salary Swiss Francs for May"],
+        ["Wages", "Salary (Usd)"],
+        ["Salary Usd", "Salary Usd"],
+        ["SALARY RON", "SALARY RON"],
+        ["Salary (KSh)", "Salary (EUR)"],
+        ["Salary (€)", "Salary (kr)"],
+        ["Salary RON", "Salary EUR"],
+    ];
+    let mut sheets = Vec::from(columns.map(|it| with_column("Kind", it)));
+    sheets.extend([
+        with_column("salary_ron", ["", ""]),
+        format!("WAGES RON\n{}", with_column("Kind", ["", ""])),
+    ]);
+    sheets.retain(|it| !in_euros(it).is_err_and(|it| it.contains("Nothing is converted")));
+    assert_eq!(sheets, [""; 0]);
+}
+
+#[test]
+fn one_name_that_is_like_a_currency_needs_no_flag_but_a_column_of_them_does() {
+    let is_taken = |cells| in_euros(with_column("Name", cells)).is_ok();
+    for name in ["Soledad (Sol) Ruiz", "Kim (Won)", "ROBERT (BOB) SMITH", "KES VAN DAM"] {
+        assert_eq!([[name, "Ann Lee"], [name, name]].map(is_taken), [true, false], "{name}");
+    }
+    for text in ["Savings (USD)", "SAVINGS KES", "Savings in RON", "Savings US Dollar", "$"] {
+        assert!(!is_taken([text, "Ann Lee"]), "{text}");
+    }
+    assert!(!is_taken(["Savings (RON)", "Savings (EUR)"]));
+}

@@ -2,8 +2,8 @@
 //!
 //! One [hint](super::hints) in any of them refuses the file, if it cannot mean the network's currency, or marks a
 //! line as a debit. In a row's cell it must be sure, since somebody may be called `Rand`. No list has every language's
-//! words, so a further column is also refused for its form: if it has other text beside currencies, or mostly short
-//! marks and doubtful hints.
+//! words, so a further column is also refused for its form: if it has other text beside currencies, a doubtful
+//! currency beside a sure one, or mostly short marks and doubtful hints.
 
 use std::collections::BTreeMap;
 
@@ -45,6 +45,9 @@ struct Column {
     /// Whether a cell marks a credit, beside which `Dr` is no doctor, and the first line that has that.
     has_credits: bool,
     debit: Option<u64>,
+    /// Whether a cell surely names a currency, beside which `RON` is no name, and the first such doubtful currency.
+    names_currency: bool,
+    doubt: Option<(u64, String)>,
 }
 
 struct Judge<'a> {
@@ -97,10 +100,11 @@ impl<'a> Unread<'a> {
             let (mut is_currency, mut is_mark) = (false, is_short(text) && !column.has_names);
             for hint in hints(text) {
                 let is_whole = letters(&hint.text) == letters(text);
+                let names_currency = matches!(hint.meaning, Meaning::Currency(_));
                 match (&hint.meaning, self.judge.code) {
-                    (meaning, _) if hint.is_sure => {
-                        is_currency |= matches!(meaning, Meaning::Currency(_))
-                            && hint.text == text.trim_matches('.');
+                    _ if hint.is_sure && !(column.has_names && hint.may_be_name) => {
+                        column.names_currency |= names_currency;
+                        is_currency |= names_currency && hint.text == text.trim_matches('.');
                         let at = || format!("under {}", shown(&self.heading.names[place]));
                         self.judge.weigh(line, hint, at, IN_A_COLUMN);
                     }
@@ -110,10 +114,16 @@ impl<'a> Unread<'a> {
                             continue 'cells;
                         }
                     }
-                    // Of such hints only a code in capitals counts among names.
+                    // Of doubtful hints only a code in capitals counts among names.
                     _ if column.has_names
+                        && !hint.is_sure
                         && hint.text.contains(|it: char| !it.is_ascii_uppercase()) => {}
-                    _ => is_mark |= is_whole || is_short(&hint.text),
+                    _ => {
+                        is_mark |= is_whole || is_short(&hint.text) || hint.is_sure;
+                        if names_currency {
+                            column.doubt.get_or_insert((line, hint.text));
+                        }
+                    }
                 }
             }
             column.has_credits |= is_among(CREDITS, text);
@@ -137,9 +147,10 @@ impl<'a> Unread<'a> {
     pub fn finish(self) -> Faults {
         let Judge { mut faults, code, .. } = self.judge;
         let top = self.heading.lines.0;
-        for (place, Column { currencies, marks, texts, odd, has_credits, debit, .. }) in
-            self.columns
-        {
+        for (place, column) in self.columns {
+            let Column { currencies, marks, texts, odd, has_credits, debit, .. } = column;
+            let odd =
+                odd.filter(|_| currencies > 0).or(column.doubt.filter(|_| column.names_currency));
             let name = &self.heading.names[place];
             let mut refuse = |line, text: &str, cause: &str| {
                 faults.add(line, Fault::of(text, cause, IN_A_COLUMN))
@@ -148,7 +159,7 @@ impl<'a> Unread<'a> {
                 _ if has_credits && let Some(line) = debit => {
                     refuse(line, "Dr", &format!("under {} may mark a debit", shown(name)));
                 }
-                Some((line, text)) if currencies > 0 => {
+                Some((line, text)) => {
                     refuse(
                         line,
                         &text,
