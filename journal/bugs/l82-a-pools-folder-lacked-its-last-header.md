@@ -33,7 +33,7 @@ These are three runs of a script that writes 16 files on ext4. The machine was o
 | The same, after `sync_file_range` has started every write | 40 to 56 | 0.7 to 0.9 | Each sync still waits for a flush of its own |
 | A new thread for each | 4.4 to 5.1 | 2.0 to 2.2 | |
 | Threads that are kept | 1.0 to 4.0 | 1.2 to 1.8 | **Chosen** |
-| Sync only the folders whose cooperatives wait for an answer | | | Not built. It saves nothing once each has a payment in every block |
+| Sync only the folders whose cooperatives wait for an answer | | | The third fix. It saves nothing once each has a payment in every block |
 | Write every file out, and flush the device once | | | Not built. It is wrong across devices, and on a file system that copies on write |
 
 **Cost.** These runs alternated, on four cores of a machine whose other cores were busy with builds. Each has one pool of ten. No transfer failed, and the checker found no violation.
@@ -46,7 +46,14 @@ These are three runs of a script that writes 16 files on ext4. The machine was o
 | Every folder synced | 139, 138, 157 | 251, 243, 272 | 58, 57, 66 | 118, 262, 145 |
 
 So a provider's gateway takes 24 to 38% more CPU at this load. The replicas, which did not change, took 16 to 25% more too, and we did not find out why. The p99 is too noisy to compare.
-A lone gateway does what it did. A folder whose syncs fail now keeps its whole pool from being ready, and not only at its turn. Payments go on.
+A lone gateway does what it did. A folder whose syncs failed kept its whole pool from being ready, and not only at its turn.
 
-**Tests.** `mounts::each_folder_of_a_provider_has_the_last_payments_header_after_a_power_cut`, which needs root, and `each_folder_of_a_pool_has_its_last_write`.
-The second used to assert that a power cut leaves folders behind. It now asserts that it leaves none, and that a start gives an empty folder the pool's height.
+**What that broke.** An independent test, by a language model, slowed the syncs of one folder of eight by 3 s. A neighbour's eight payments then took 3 to 6 s each, where seven had taken no time before.
+If those syncs hung, the neighbour was not ready, and its healthy folder was no longer written. One write served the whole pool, and ended with the slowest sync. We had weighed only the cost of the syncs, and not whose they were.
+
+**The third fix.** Each folder is a keeper of its own (`Config::own_keepers`), with its own write under way and its own fault. A cooperative's handle waits only for that one.
+A folder still holds all that its cooperative was told, and one whose cooperative is told nothing is not synced. A pool's thread still sleeps once for the syncs that began together, and for a slow one only once, for less than a block.
+The saving in CPU was not measured.
+
+**Tests.** `mounts::each_folder_of_a_provider_has_its_last_payments_header_after_a_power_cut`, which needs root, `a_cooperatives_answer_waits_for_its_own_disk_and_for_no_other`, and `each_folder_of_a_pool_has_its_last_write`.
+The first used to ask all four folders for one cooperative's payment. Now each cooperative pays, and its folder must have that block. The last used to assert that a power cut leaves folders behind. It now asserts that it leaves none, and that a start gives an empty folder the pool's height.

@@ -6,7 +6,7 @@ use std::{
     time::Duration,
 };
 
-use futures::future::{OptionFuture, join};
+use futures::future::{join, join_all};
 use rand::{CryptoRng, SeedableRng, rngs::StdRng};
 use tallyport_net::{Credentials, Events, Links, Rights, Setbacks, tcp};
 use tallyport_protocol::{
@@ -25,7 +25,7 @@ use crate::{
     clock::Moment,
     core::{Answer, Core, Demand, Nap, Submission},
     driver::{Driver, Shared},
-    keeping::Keeping,
+    keeping::Keepings,
     pulse::Takings,
 };
 
@@ -54,7 +54,7 @@ pub struct Client {
     /// Where long computations go. Without one they run in place, which keeps them deterministic.
     pub(crate) runtime: Option<Handle>,
     lifetime_ms: u64,
-    keeping: Option<Arc<Keeping>>,
+    keeping: Keepings,
     bell: mpsc::Sender<()>,
     coalescer: Option<tcp::Coalescer>,
     setbacks: Setbacks,
@@ -129,16 +129,19 @@ impl Client {
         mut rng: R,
     ) -> (Self, impl Future<Output = ()> + Send + 'static + use<N, L, C, R>) {
         let network = network.into();
-        let (deadline, lifetime, keeper) =
-            (config.deadline, config.lifetime, config.keeper.clone());
+        let (deadline, lifetime) = (config.deadline, config.lifetime);
         let credentials = Arc::new(credentials);
-        let core =
-            Core::new(network.clone(), credentials.clone(), config, StdRng::from_rng(&mut rng));
+        let core = Core::new(
+            network.clone(),
+            credentials.clone(),
+            config.clone(),
+            StdRng::from_rng(&mut rng),
+        );
         let shared = Shared::new(core, clock);
-        let (keeping, writer) =
-            keeper.map(|it| Keeping::new(it, shared.sightings.clone(), network.clone())).unzip();
+        let (keeping, writers) = Keepings::new(&config, &shared.sightings, &network);
         let timer = shared.clone();
-        let writing = writer.map(|it| async move { it.run(&*timer.clock).await });
+        let writing =
+            async move { join_all(writers.into_iter().map(|it| it.run(&*timer.clock))).await };
         let (bell, rung) = mpsc::channel(1);
         let (setbacks, rebuffs) = (links.setbacks(), links.rebuffs());
         let links = Arc::new(links);
@@ -167,7 +170,7 @@ impl Client {
             bell,
             coalescer: None,
         };
-        (client, async move { _ = join(driver.run(), OptionFuture::from(writing)).await })
+        (client, async move { _ = join(driver.run(), writing).await })
     }
 
     /// A handle that reads, sends and signs for only one of its cooperatives, and has its own count of [refusals](Self::setbacks).
@@ -178,7 +181,12 @@ impl Client {
         let rights = Rights { cooperatives: own.collect(), ..Rights::default() };
         let setbacks =
             if rights == *self.rights { self.setbacks.clone() } else { Setbacks::default() };
-        Self { rights: rights.into(), setbacks, ..self.clone() }
+        Self {
+            rights: rights.into(),
+            setbacks,
+            keeping: self.keeping.only_for(cooperative),
+            ..self.clone()
+        }
     }
 
     /// The network that this client belongs to, as far as it has followed the amendments.
@@ -195,7 +203,7 @@ impl Client {
     /// Says that the one thread which runs the client has nothing else to do, and returns how it may sleep.
     /// After a deep nap, new requests are kept back until this is called again.
     pub fn nap(&self, may_sleep: bool) -> Option<Nap> {
-        let awaits_keeper = self.keeping.as_ref().is_some_and(|it| it.is_awaited());
+        let awaits_keeper = self.keeping.is_awaited();
         self.shared.with_core(|core, now| {
             if core.end_round(now) {
                 _ = self.bell.try_send(());
@@ -212,7 +220,7 @@ impl Client {
             None => {}
             Some(Nap::Light(length)) => coalescer.wait_for(length),
             Some(Nap::Deep(length)) => coalescer.sleep_for(length),
-            Some(Nap::UntilKept(length)) => self.keeping.iter().for_each(|it| it.block_for(length)),
+            Some(Nap::UntilKept(length)) => self.keeping.block_for(length),
         }
     }
 
@@ -226,7 +234,7 @@ impl Client {
     /// that is not [kept](Self::kept) yet. See [`Error::InFlight`].
     pub fn in_flight_to(&self, request: &Request) -> Option<Vec<ShardId>> {
         let (commit, shards) = self.shared.with_core(|core, _| core.in_flight_to(request))?;
-        self.keeping.as_ref().is_none_or(|it| it.covers(&commit)).then_some(shards)
+        self.keeping.covers(&commit).then_some(shards)
     }
 
     /// Resolves once its [keeper](crate::Keeper) has all that it has seen. Every answer has waited for that.
@@ -236,7 +244,7 @@ impl Client {
 
     /// Why its [keeper](crate::Keeper) lacks what it has seen, while it does.
     pub fn keeping_fault(&self) -> Option<String> {
-        self.keeping.as_ref()?.fault()
+        self.keeping.fault()
     }
 
     /// The highest height that this client has seen of one shard.
@@ -530,9 +538,7 @@ impl Client {
         let keeping = self.keeping.clone();
         async move {
             let answer = answer.await;
-            if let Some(keeping) = keeping {
-                keeping.kept().await;
-            }
+            keeping.kept().await;
             answer
         }
     }

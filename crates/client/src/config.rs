@@ -1,8 +1,8 @@
 //! What a client's user may choose.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
-use tallyport_protocol::Certified;
+use tallyport_protocol::{Certified, CooperativeId};
 
 use crate::{Certificates, Heights, Keeper, Seen};
 
@@ -24,6 +24,8 @@ pub struct Config {
     pub headers: Vec<Certified>,
     /// Where those two are kept for the next client. Every answer waits for it.
     pub keeper: Option<Arc<dyn Keeper>>,
+    /// Keepers of single cooperatives. A handle that is [only for](crate::Client::only_for) one waits for no other's.
+    pub own_keepers: BTreeMap<CooperativeId, Arc<dyn Keeper>>,
     /// The certificates that need no check. Clients whose settings are clones of each other share them.
     pub certificates: Certificates,
     /// Whether the client keeps a link to each replica of its cooperatives' shards, so that one
@@ -42,9 +44,13 @@ pub struct Config {
 
 impl Config {
     /// The usual settings, with a keeper and what it has kept so far.
-    pub fn kept_by(keeper: Arc<dyn Keeper>, Seen { heights, headers }: Seen) -> Self {
-        let headers = headers.into_values().collect();
-        Self { heights, headers, keeper: Some(keeper), ..Self::default() }
+    pub fn kept_by(keeper: Arc<dyn Keeper>, seen: Seen) -> Self {
+        Self { keeper: Some(keeper), ..Self::having(seen) }
+    }
+
+    /// The usual settings, with what an earlier client had seen.
+    pub fn having(Seen { heights, headers }: Seen) -> Self {
+        Self { heights, headers: headers.into_values().collect(), ..Self::default() }
     }
 }
 
@@ -58,6 +64,7 @@ impl Default for Config {
             heights: Heights::default(),
             headers: Vec::new(),
             keeper: None,
+            own_keepers: BTreeMap::new(),
             certificates: Certificates::default(),
             stands_witness: false,
             coalesces_wakeups: false,

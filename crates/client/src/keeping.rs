@@ -1,10 +1,10 @@
 //! **No answer leaves a client before what it has seen is kept.**
 //!
 //! Whoever tells of a commit must be able to defend it after a power cut: to refuse an older read, and
-//! to show its header to replicas that have lost it. So every answer [waits](Keeping::kept) for the client's
+//! to show its header to replicas that have lost it. So every answer [waits](Keepings::kept) for the client's
 //! [`Keeper`], and no route of a gateway, a command or the console has to think of that.
 //!
-//! One write is under way at a time, and serves all the answers that came during the last. Nothing is
+//! Each keeper has one write under way at a time, which serves all the answers that came during the last. Nothing is
 //! written while no answer waits, or for an answer that brings nothing new.
 //!
 //! A disk that fails or hangs holds no answer back. The replicas have the commit either way, and a payer
@@ -19,11 +19,11 @@ use std::{
     time::Duration,
 };
 
-use futures::future::BoxFuture;
-use tallyport_protocol::{Header, LiveNetwork};
+use futures::future::{BoxFuture, join_all};
+use tallyport_protocol::{CooperativeId, Header, LiveNetwork};
 use tokio::sync::{mpsc, watch};
 
-use crate::{Clock, Heights, Seen, core::Sightings};
+use crate::{Clock, Config, Heights, Seen, core::Sightings};
 
 /// A write that has taken this long holds no answer back. It leaves half of the promised time.
 const PATIENCE: Duration = Duration::from_secs(5);
@@ -45,8 +45,17 @@ pub trait Keeper: Debug + Send + Sync {
     }
 }
 
-/// The answers' side.
-pub(crate) struct Keeping {
+/// A client's keepers, as one handle sees them.
+#[derive(Clone)]
+pub(crate) struct Keepings {
+    all: Arc<[Keeping]>,
+    /// The handle's cooperative, if it is only for one.
+    only: Option<CooperativeId>,
+}
+
+/// The answers' side of one keeper.
+struct Keeping {
+    owner: Option<CooperativeId>,
     source: Source,
     keeper: Arc<dyn Keeper>,
     bell: mpsc::Sender<()>,
@@ -95,22 +104,72 @@ impl Source {
     }
 }
 
-impl Keeping {
+impl Keepings {
     pub fn new(
+        config: &Config,
+        sightings: &Sightings,
+        network: &LiveNetwork,
+    ) -> (Self, Vec<Writer>) {
+        let own = config.own_keepers.iter().map(|(&id, keeper)| (Some(id), keeper));
+        let keepers = config.keeper.iter().map(|it| (None, it)).chain(own);
+        let (all, writers): (Vec<_>, _) = keepers
+            .map(|(owner, it)| Keeping::new(owner, it.clone(), sightings.clone(), network.clone()))
+            .unzip();
+        (Self { all: all.into(), only: None }, writers)
+    }
+
+    pub fn only_for(&self, cooperative: CooperativeId) -> Self {
+        Self { all: self.all.clone(), only: Some(cooperative) }
+    }
+
+    fn own(&self) -> impl Iterator<Item = &Keeping> {
+        self.all
+            .iter()
+            .filter(|it| it.owner.zip(self.only).is_none_or(|(owner, only)| owner == only))
+    }
+
+    /// Resolves once all that has been seen so far is kept.
+    pub async fn kept(&self) {
+        join_all(self.own().map(Keeping::kept)).await;
+    }
+
+    /// Whether a block may be told of without waiting. If not, it soon may.
+    pub fn covers(&self, header: &Header) -> bool {
+        self.own().filter(|it| !it.covers(header)).count() == 0
+    }
+
+    /// Whether an answer of any handle waits, or has yet to learn that it need not.
+    pub fn is_awaited(&self) -> bool {
+        self.all.iter().any(|it| it.waiting.load(SeqCst) > 0)
+    }
+
+    /// See [`Keeper::block_for`].
+    pub fn block_for(&self, patience: Duration) {
+        let awaited = self.all.iter().find(|it| it.waiting.load(SeqCst) > 0);
+        awaited.into_iter().for_each(|it| it.keeper.block_for(patience));
+    }
+
+    pub fn fault(&self) -> Option<String> {
+        self.own().find_map(|it| it.written.borrow().fault.clone())
+    }
+}
+
+impl Keeping {
+    fn new(
+        owner: Option<CooperativeId>,
         keeper: Arc<dyn Keeper>,
         sightings: Sightings,
         network: LiveNetwork,
-    ) -> (Arc<Self>, Writer) {
+    ) -> (Self, Writer) {
         let source = Source { sightings, network, only_homes: keeper.keeps_only_homes() };
         let ((ring, rung), (writing, written)) =
             (mpsc::channel(1), watch::channel(Written::default()));
         let writer =
             Writer { source: source.clone(), keeper: keeper.clone(), bell: rung, written: writing };
-        (Self { source, keeper, bell: ring, written, waiting: 0.into() }.into(), writer)
+        (Self { owner, source, keeper, bell: ring, written, waiting: 0.into() }, writer)
     }
 
-    /// Resolves once all that has been seen so far is kept.
-    pub async fn kept(&self) {
+    async fn kept(&self) {
         let version = self.source.version();
         let is_done = |it: &Written| it.version >= version || it.hangs;
         if !is_done(&self.written.borrow()) {
@@ -121,28 +180,13 @@ impl Keeping {
         }
     }
 
-    /// Whether a block may be told of without waiting. If not, it soon may.
-    pub fn covers(&self, header: &Header) -> bool {
+    fn covers(&self, header: &Header) -> bool {
         let written = self.written.borrow();
         let is_covered = written.heights.get(header.shard) >= header.height || written.hangs;
         if !is_covered {
             _ = self.bell.try_send(());
         }
         is_covered
-    }
-
-    /// Whether an answer waits, or has yet to learn that it need not.
-    pub fn is_awaited(&self) -> bool {
-        self.waiting.load(SeqCst) > 0
-    }
-
-    /// See [`Keeper::block_for`].
-    pub fn block_for(&self, patience: Duration) {
-        self.keeper.block_for(patience);
-    }
-
-    pub fn fault(&self) -> Option<String> {
-        self.written.borrow().fault.clone()
     }
 }
 

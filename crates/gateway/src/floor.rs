@@ -7,13 +7,13 @@
 //!
 //! `height` has two sectors, which are written in turn, so a power cut garbles only the one that nobody
 //! was answered for. They are written in place, which takes one sync and no room on the disk.
-//! Every folder of a [pool](crate::pool) is synced, so any can leave it at any time. Each has a thread for that, so the syncs overlap.
+//! Each folder of a [pool](crate::pool) is kept by itself, for its own cooperative's answers. So it can leave at any time, and holds up no other.
 //! A start reads them all, and gives each the highest header.
 //! `amendments` is replaced first, whenever the network has changed. `network.toml` may be read-only.
 //! `former-homes` has a header of each shard that the cooperative has left. It is replaced until those are from after the move.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::{self, ErrorKind},
     os::unix::fs::FileExt,
@@ -22,10 +22,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{
-    FutureExt,
-    future::{BoxFuture, join_all},
-};
+use futures::{FutureExt, future::BoxFuture};
 use parking_lot::{Condvar, Mutex};
 use tallyport_client::{Heights, Keeper, Seen, format_mark};
 use tallyport_durable as durable;
@@ -44,13 +41,21 @@ const FORMER_HOMES: &str = "former-homes";
 /// More than a height and a certified header take.
 const SECTOR_BYTES: usize = 4096;
 
+type Floors = BTreeMap<CooperativeId, Arc<dyn Keeper>>;
+
 #[derive(Debug)]
 pub struct Floor {
     network: LiveNetwork,
-    disks: Vec<Mutex<Disk>>,
-    /// How many of them are being written.
-    writing: Mutex<usize>,
-    written: Condvar,
+    disk: Mutex<Disk>,
+    writes: Arc<Writes>,
+}
+
+/// A pool's writes that are under way. Its thread sleeps once for all that began together.
+#[derive(Debug, Default)]
+struct Writes {
+    /// The cooperatives whose writes have begun since the thread last slept for any. So a slow one is slept for once.
+    fresh: Mutex<BTreeSet<CooperativeId>>,
+    ended: Condvar,
 }
 
 /// One cooperative's files.
@@ -69,11 +74,11 @@ struct Disk {
 }
 
 impl Floor {
-    /// Returns what was kept in these cooperatives' folders of data, and tells `network` of the amendments there.
-    pub fn open(
+    /// Returns a floor for each of these cooperatives' folders of data, and what they had kept. It tells `network` of the amendments there.
+    pub fn open_all(
         folders: impl Iterator<Item = (CooperativeId, PathBuf)>,
         network: LiveNetwork,
-    ) -> Result<(Self, Seen), Error> {
+    ) -> Result<(Floors, Seen), Error> {
         let (folders, mut disks, mut seen) = (Vec::from_iter(folders), Vec::new(), Seen::default());
         // They are checked like a replica's. Any that fail are learnt from the network again.
         for (_, data) in &folders {
@@ -92,9 +97,12 @@ impl Floor {
             // A disk that fails shows at the next write.
             disks.iter_mut().for_each(|it| _ = it.write(&network, &seen));
         }
-        let (disks, (writing, written)) =
-            (disks.into_iter().map(Mutex::new).collect(), Default::default());
-        Ok((Self { network, disks, writing, written }, seen))
+        let writes = Arc::<Writes>::default();
+        let floor = |disk: Disk| {
+            let (id, network, writes) = (disk.cooperative, network.clone(), writes.clone());
+            (id, Arc::new(Self { network, disk: disk.into(), writes }) as _)
+        };
+        Ok((disks.into_iter().map(floor).collect(), seen))
     }
 }
 
@@ -219,27 +227,24 @@ fn read(path: &Path) -> Result<Vec<u8>, Error> {
 
 impl Keeper for Floor {
     fn keep(self: Arc<Self>, seen: Seen) -> BoxFuture<'static, Result<(), String>> {
-        let seen = Arc::new(seen);
-        let writes = (0..self.disks.len()).map(|index| {
-            let (floor, seen) = (self.clone(), seen.clone());
-            let (reply, result) = oneshot::channel();
-            spawn_blocking(move || {
-                _ = reply.send(floor.disks[index].lock().write(&floor.network, &seen));
-                let mut writing = floor.writing.lock();
-                *writing -= 1;
-                if *writing == 0 {
-                    drop(writing);
-                    floor.written.notify_one();
-                }
-            });
-            result.map(|it| it.unwrap_or(Err(Error::Stopped)).map_err(|it| it.to_string()))
+        let ((reply, result), id) = (oneshot::channel(), self.disk.lock().cooperative);
+        self.writes.fresh.lock().insert(id);
+        spawn_blocking(move || {
+            let written = self.disk.lock().write(&self.network, &seen);
+            let mut fresh = self.writes.fresh.lock();
+            _ = reply.send(written);
+            if fresh.remove(&id) && fresh.is_empty() {
+                drop(fresh);
+                self.writes.ended.notify_one();
+            }
         });
-        *self.writing.lock() += self.disks.len();
-        join_all(writes).map(Result::from_iter).boxed()
+        result.map(|it| it.unwrap_or(Err(Error::Stopped)).map_err(|it| it.to_string())).boxed()
     }
 
     fn block_for(&self, patience: Duration) {
-        self.written.wait_while_for(&mut self.writing.lock(), |writing| *writing > 0, patience);
+        let mut fresh = self.writes.fresh.lock();
+        self.writes.ended.wait_while_for(&mut fresh, |it| !it.is_empty(), patience);
+        fresh.clear();
     }
 
     /// A gateway neither reads another shard nor stands witness for one that was never its home.
@@ -264,17 +269,21 @@ mod tests {
         let open = |ids: &[u32]| {
             let folders =
                 ids.iter().map(|&id| (CooperativeId(id), root.path().join(id.to_string())));
-            Floor::open(folders, network.clone()).unwrap()
+            Floor::open_all(folders, network.clone()).unwrap()
         };
-        let floor = Arc::new(open(&[0, 1, 2]).0);
+        let floors = open(&[0, 1, 2]).0;
         for height in 1..=8 {
-            let heights = [(ShardId(0), height)].into_iter().collect();
-            floor.clone().keep(Seen { heights, ..Seen::default() }).await.unwrap();
+            for floor in floors.values() {
+                let heights = [(ShardId(0), height)].into_iter().collect();
+                floor.clone().keep(Seen { heights, ..Seen::default() }).await.unwrap();
+            }
             assert_eq!([0, 1, 2].map(|id| open(&[id]).1.heights.get(ShardId(0))), [height; 3]);
         }
 
         // A power cut garbles the write that was under way. A start gives a newcomer the pool's height.
-        for disk in floor.disks.iter().map(Mutex::lock) {
+        for id in 0..3 {
+            let data = root.path().join(id.to_string());
+            let (disk, _) = Disk::open(CooperativeId(id), data, &network).unwrap();
             let at = (disk.older * SECTOR_BYTES) as u64;
             disk.file.as_ref().unwrap().write_all_at(&[1; 16], at).unwrap();
         }

@@ -1,4 +1,4 @@
-//! Some cooperatives of one shard, which share a thread, a client and its links, and a [floor](crate::floor).
+//! Some cooperatives of one shard, which share a thread, and a client and its links.
 //!
 //! A block then costs them one wake-up and one check of each certificate. A lone cooperative is a pool of one.
 //!
@@ -6,6 +6,7 @@
 //! |---|---|
 //! | See or spend another's | Its gateway has a client that [acts only for it](Client::only_for) |
 //! | Use up another's room | Each has its own window, places for calls, and stores |
+//! | Hold up another with its disk | Its answers wait only for its own [floor](crate::floor) |
 //! | Get another refused | Each has its own [line](crate::dispatcher::line), which refuses nothing while its calls are few |
 //! | Take the thread from another | Once the thread is [pressed](Press), each has its calls served by [workers](crate::threads) of its own |
 //!
@@ -113,14 +114,15 @@ fn connect(
     certificates: Certificates,
 ) -> Result<Client, Error> {
     let folders = settings.iter().map(|it| (it.cooperative, it.data()));
-    let (floor, seen) = Floor::open(folders, network.clone())?;
+    let (own_keepers, seen) = Floor::open_all(folders, network.clone())?;
     let window = settings.iter().map(|it| it.limits.pending_requests).fold(MAX_OPEN, usize::min);
     let config = Config {
         stands_witness: true,
         coalesces_wakeups: true,
         window,
         certificates,
-        ..Config::kept_by(Arc::new(floor), seen)
+        own_keepers,
+        ..Config::having(seen)
     };
     let keys = settings.iter().map(|it| (it.cooperative, it.key.clone()));
     let credentials = Credentials { cooperatives: keys.collect(), auditor: None };

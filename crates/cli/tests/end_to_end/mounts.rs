@@ -329,7 +329,7 @@ fn a_gateway_whose_sync_once_failed_keeps_its_later_202s_through_a_power_cut() {
 
 /// A copy of the disk's image has what a power cut would leave.
 #[test]
-fn each_folder_of_a_provider_has_the_last_payments_header_after_a_power_cut() {
+fn each_folder_of_a_provider_has_its_last_payments_header_after_a_power_cut() {
     const MOUNT: &str = "truncate -s 512m image && mkfs.ext4 -q -F -E lazy_itable_init=0 image \
         && mount -o loop,commit=600 image tallyport-dev/gateways";
     let scratch = Scratch::new();
@@ -344,16 +344,19 @@ fn each_folder_of_a_provider_has_the_last_payments_header_after_a_power_cut() {
     let mut gateway = Running { child, fuse: None };
     gateway.starts()();
     let inside = format!("/proc/{}/root{}/..", gateway.child.id(), folder.display());
-    let caller = Caller::with(&scratch, &inside, 1, "spend.token");
-    caller.pay("rent", "1:1", "2:1", 100).is(200);
-    let paid = caller.get("/v1/statement").is(200)["data"][0]["height"].as_u64().unwrap();
+    let paid = [0, 1, 2, 3].map(|id| {
+        let caller = Caller::with(&scratch, &inside, id, "spend.token");
+        caller.pay("rent", &format!("{id}:1"), &format!("{id}:2"), 100).is(200);
+        caller.get("/v1/statement").is(200)["data"][0]["height"].as_u64().unwrap()
+    });
 
     let cut = "cp image cut && mount -o loop cut left && cp -r --parents left/*/data/height tallyport-dev";
     let ran = apart(&scratch, cut).output().unwrap();
     assert!(ran.status.success(), "{ran:?}");
     let kept =
         [0, 1, 2, 3].map(|id| kept_by_gateway(&scratch, &format!("tallyport-dev/left/{id}")));
-    assert!(kept.iter().all(|&it| it >= Some(paid)), "block {paid} paid, and they have {kept:?}");
+    let has_it = |(kept, paid): (&Option<u64>, u64)| *kept >= Some(paid);
+    assert!(kept.iter().zip(paid).all(has_it), "blocks {paid:?} paid, and they have {kept:?}");
 }
 
 #[test]

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use futures::{FutureExt, future::BoxFuture};
 use tallyport_client::{Config, Keeper, Seen};
 use tallyport_protocol::{
-    AccountId,
+    AccountId, CooperativeId,
     wire::{ToClient, ToReplica},
 };
 use tokio::sync::Semaphore;
@@ -34,17 +34,42 @@ impl Keeper for Disk {
     }
 }
 
-/// Every replica has a balance of block 5.
+fn disk() -> Arc<Disk> {
+    Arc::new(Disk { syncs: Semaphore::new(0), fault: None.into(), writes: Mutex::default() })
+}
+
 fn stage() -> (Stage, Arc<Disk>) {
-    let disk =
-        Arc::new(Disk { syncs: Semaphore::new(0), fault: None.into(), writes: Mutex::default() });
-    let stage = Stage::with(Config::kept_by(disk.clone(), Seen::default()));
+    let disk = disk();
+    (stage_with(Config::kept_by(disk.clone(), Seen::default())), disk)
+}
+
+/// Every replica has a balance of block 5.
+fn stage_with(config: Config) -> Stage {
+    let stage = Stage::with(config);
     let balance = stage.shards.balance(ACCOUNT, 5);
     stage.script(move |_, message| {
         let ToReplica::Read { serial, .. } = message else { return None };
         Some(ToClient::Balance(*serial, balance.clone()))
     });
-    (stage, disk)
+    stage
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_cooperatives_answer_waits_for_its_own_disk_and_for_no_other() {
+    let (ids, disks) = ([0, 2].map(CooperativeId), [disk(), disk()]);
+    let own_keepers = ids.into_iter().zip(disks.clone().map(|it| it as _)).collect();
+    let stage = stage_with(Config { own_keepers, ..Config::default() });
+    let [own, neighbour] = ids.map(|it| stage.client.only_for(it));
+    let read = tokio::spawn(own.balance(ACCOUNT));
+    assert!(still_waits(&read).await);
+    disks[0].syncs.add_permits(1);
+    assert!(!still_waits(&read).await);
+    assert_eq!(disks.each_ref().map(|it| it.writes.lock().unwrap().len()), [1, 0]);
+
+    let hanging = neighbour.clone();
+    assert!(still_waits(&tokio::spawn(async move { hanging.kept().await })).await);
+    pass(5_100).await;
+    assert_eq!([own, neighbour].map(|it| it.keeping_fault().is_some()), [false, true]);
 }
 
 #[tokio::test(start_paused = true)]
