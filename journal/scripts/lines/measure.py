@@ -9,6 +9,9 @@ from lib import *
 WIDTHS, PATHS = [int(it) for it in sys.argv[1].split(",")], sys.argv[2].split(",")
 ACCOUNTS, RATE = int(env("ACCOUNTS", 200_000)), int(env("RATE", 300))
 deploy(shards=2, cooperatives=6, accounts=ACCOUNTS)
+if "snapshot" in PATHS:
+    for settings in map(Path, glob.glob("m?/replicas/*/replica.toml")):
+        settings.write_text(re.sub(r"(snapshot_interval_bytes|log_segment_bytes) = \d+", r"\1 = 1048576", settings.read_text()))
 up()
 shell("cp -a net far")
 others = [2, 3, 4, 5]
@@ -68,6 +71,9 @@ def blocks(width):
 
 
 def snapshot(width):
+    """Peers offer one only if their logs are long."""
+    if width == WIDTHS[0]: Load(gateway, 8000, seconds=16, extra='"reference":"%s",' % ("x" * 130), payers=[0, 1]).process.wait()
+
     def wipe():
         kill(*on(7))
         for it in on(7): shutil.rmtree(f"{folder(it)}/data")

@@ -5,8 +5,8 @@
 //! Rounds grow while that takes no longer than it ever has, and shrink when it takes longer. The copy thus finds the width
 //! of the narrowest line, or the spare time of the busiest machine, and delays a transfer by about two blocks.
 //!
-//! A round waits only for itself, so no other traffic can starve it. Liars can lose a slice, and so one late round alone
-//! shrinks nothing.
+//! A round waits only for itself, so no other traffic can starve it. Liars lose slices, and dead leaders lengthen some
+//! rounds, so a few late ones shrink nothing.
 
 use std::collections::BTreeMap;
 
@@ -23,6 +23,10 @@ const MOST_BYTES: u32 = 1 << 20;
 const ROUND_BLOCKS: u64 = 4;
 const LEAST_BLOCK_MS: u64 = 50;
 
+/// Rounds shrink after so many late ones in a row, or after two if the second is so many blocks late.
+const LATE_ROUNDS: u8 = 4;
+const VERY_LATE_BLOCKS: u64 = 16;
+
 /// The pace of the copies in one stream.
 #[derive(Clone, BorshSerialize, BorshDeserializeBounded)]
 pub(crate) struct Pace {
@@ -33,7 +37,8 @@ pub(crate) struct Pace {
     awaited: Option<(u64, u64)>,
     /// The shortest round since the last one of the least size.
     shortest_ms: u64,
-    was_late: bool,
+    /// How many in a row have been late.
+    late_rounds: u8,
 }
 
 /// How far the cursors of one block's copies may still move.
@@ -94,7 +99,7 @@ impl Ledger {
 impl Default for Pace {
     fn default() -> Self {
         let (round_bytes, spare_bytes) = (LEAST_BYTES, LEAST_BYTES);
-        Self { round_bytes, spare_bytes, awaited: None, shortest_ms: 0, was_late: false }
+        Self { round_bytes, spare_bytes, awaited: None, shortest_ms: 0, late_rounds: 0 }
     }
 }
 
@@ -114,13 +119,14 @@ impl Pace {
         self.shortest_ms = if is_least { took_ms } else { self.shortest_ms.min(took_ms) };
         let block_ms = (self.shortest_ms / ROUND_BLOCKS).max(LEAST_BLOCK_MS);
         let late_blocks = (took_ms - self.shortest_ms + block_ms / 2) / block_ms;
-        let eighths = match late_blocks {
-            0 => 12,
-            1 => 9,
-            _ if self.was_late => 6,
+        self.late_rounds = if late_blocks > 1 { self.late_rounds.saturating_add(1) } else { 0 };
+        let eighths = match (late_blocks, self.late_rounds) {
+            (0, _) => 12,
+            (1, _) => 9,
+            (VERY_LATE_BLOCKS.., 2..) => 4,
+            (_, LATE_ROUNDS..) => 6,
             _ => 8,
         };
-        self.was_late = late_blocks > 1;
         self.round_bytes = (self.round_bytes / 8 * eighths).clamp(LEAST_BYTES, MOST_BYTES);
         self.spare_bytes = self.round_bytes;
     }
@@ -149,6 +155,11 @@ mod tests {
             let times_ms = [sizes.start(), sizes.end()].map(|&it| sending_ms(u64::from(it) << 10));
             assert!(times_ms[0] >= 60 && times_ms[1] <= 200, "{times_ms:?} on {mbit_s}");
         }
+    }
+
+    #[test]
+    fn rounds_are_large_although_three_in_four_wait_for_a_dead_leader() {
+        assert!(*sizes(|round, _| if round % 4 == 0 { 600 } else { 1_000 }).start() >= 512);
     }
 
     #[test]

@@ -138,7 +138,7 @@ impl Inbox {
     }
 
     /// For each source, the best slice that it sent us itself and that has a batch for a child of
-    /// `parent`, until there is `room` of weight. They are to be passed on, and so are checked.
+    /// `parent`, until there is `room` of weight. They are to be passed on, and so are checked, and cut to that room or that batch.
     pub fn leftovers(
         &mut self,
         host: &Host,
@@ -154,9 +154,11 @@ impl Inbox {
             };
             let best = slices.iter().filter(is_useful).max_by_key(|(_, slice)| extent(slice));
             let Some((&place, slice)) = best.filter(|_| room > 0) else { continue };
+            let due = slice.delivery.batches[(next - slice.delivery.first) as usize].weight();
+            let slice = without_past(slice, next, room.max(due));
             room = room.saturating_sub(slice.delivery.weight().max(LEAST_LEFTOVER));
             if slice.convinces(&host.network, host.me.shard, Some(&host.tag_keys), rng) {
-                leftovers.push(slice.clone());
+                leftovers.push(slice);
             } else {
                 slices.remove(&place);
                 self.suspects.insert(place.0, host.clock.elapsed() + SUSPICION);

@@ -16,7 +16,8 @@ use crate::messages::SLICE_WEIGHT;
 /// The most weight in a slice at each pace. The first fits any batch, and half of what one block adds to a copy.
 const PACES: [u32; 3] = [Batch::MAX_WEIGHT + 500, 4_500, SLICE_WEIGHT];
 
-/// An acknowledgement that takes over so many blocks' time is late. After the second number the slice counts as lost.
+/// An acknowledgement that takes over so many final blocks is late. After the second number the slice counts as lost.
+/// A time would not do, since slow disks and dead leaders lengthen it on any line.
 const LATE_BLOCKS: u32 = 9;
 const LOST_BLOCKS: u32 = 14;
 
@@ -28,8 +29,8 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(32);
 pub(super) struct Bulk {
     /// An index of [`PACES`], or their count while the stream goes as any other.
     pace: usize,
-    /// How many batches had been acknowledged when the last slice went, and when that was.
-    sent: (u64, Duration),
+    /// How many batches had been acknowledged when the last slice went, and how many blocks have followed.
+    sent: (u64, u32),
     /// When the pace may next rise, and the pause after its next fall.
     rises: Duration,
     pause: Duration,
@@ -49,7 +50,7 @@ pub(super) enum Turn {
 impl Bulk {
     /// The first slice goes now.
     pub fn new(acknowledged: u64, now: Duration) -> Self {
-        Self { pace: 0, sent: (acknowledged, now), rises: now, pause: FIRST_PAUSE }
+        Self { pace: 0, sent: (acknowledged, 0), rises: now, pause: FIRST_PAUSE }
     }
 
     /// The most weight in a slice.
@@ -58,12 +59,13 @@ impl Bulk {
     }
 
     /// Notes a final block.
-    pub fn turn(&mut self, acknowledged: u64, now: Duration, interval: Duration) -> Turn {
-        let (has_moved, took) = (acknowledged > self.sent.0, now - self.sent.1);
-        let is_lost = took > interval * LOST_BLOCKS;
+    pub fn turn(&mut self, acknowledged: u64, now: Duration) -> Turn {
+        self.sent.1 += 1;
+        let (has_moved, took) = (acknowledged > self.sent.0, self.sent.1);
+        let is_lost = took > LOST_BLOCKS;
         if has_moved || is_lost {
-            self.sent = (acknowledged, now);
-            if took <= interval * LATE_BLOCKS {
+            self.sent = (acknowledged, 0);
+            if took <= LATE_BLOCKS {
                 self.pace = (self.pace + usize::from(self.rises <= now)).min(PACES.len());
             } else if self.pace > 0 {
                 (self.pace, self.rises) = (self.pace.min(PACES.len() - 1) - 1, now + self.pause);
@@ -86,14 +88,20 @@ mod tests {
     const INTERVAL: Duration = Duration::from_millis(60);
 
     /// How many of 100 blocks send a slice, and the last one's room, if something is acknowledged every so many blocks.
-    fn sent(every: u32) -> (usize, u32) {
+    fn sent(every: u32, interval: Duration) -> (usize, u32) {
         let mut bulk = Bulk::new(0, Duration::ZERO);
-        let turns = (1..=100).map(|it| bulk.turn((it / every).into(), INTERVAL * it, INTERVAL));
+        let turns = (1..=100).map(|it| bulk.turn((it / every).into(), interval * it));
         (turns.filter(|&it| it != Turn::Wait).count(), bulk.room())
     }
 
     #[test]
     fn the_later_a_copy_is_acknowledged_the_less_of_it_is_sent() {
-        assert_eq!([4, 10, 1_000].map(sent), [(91, u32::MAX), (10, PACES[0]), (6, PACES[0])]);
+        let sent = [4, 10, 1_000].map(|every| sent(every, INTERVAL));
+        assert_eq!(sent, [(91, u32::MAX), (10, PACES[0]), (6, PACES[0])]);
+    }
+
+    #[test]
+    fn slow_blocks_are_not_taken_for_a_narrow_line() {
+        assert_eq!(sent(4, 5 * INTERVAL), (91, u32::MAX));
     }
 }

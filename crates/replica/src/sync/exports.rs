@@ -12,7 +12,7 @@ use futures::{
 };
 use tallyport_net::Peer;
 use tallyport_protocol::{
-    Certified, term,
+    Certified, ReplicaId, term,
     wire::{CHUNK_BYTES, Chunk, ChunkRequest},
 };
 
@@ -33,9 +33,16 @@ pub(super) const IDLE: Duration = Duration::from_secs(2);
 /// The same while it has more chunks. One may take so long on a narrow line that others share.
 pub(super) const UNFINISHED_IDLE: Duration = Duration::from_secs(15);
 
-/// Each asker's snapshot, and until when it is kept.
+/// For so long a peer is not sent the same whole chunk again. On a crowded line the first may not have begun to arrive.
+const REPEAT_PAUSE: Duration = Duration::from_millis(1_500);
+
 #[derive(Default)]
-pub(super) struct Exports(BTreeMap<Peer, (Arc<Export>, Duration)>);
+pub(super) struct Exports {
+    /// Each asker's snapshot, and until when it is kept.
+    held: BTreeMap<Peer, (Arc<Export>, Duration)>,
+    /// The height and the offset of each peer's latest whole chunk, and when it was sent.
+    sent: BTreeMap<ReplicaId, ((u64, u64), Duration)>,
+}
 
 struct Export {
     certified: Certified,
@@ -55,7 +62,7 @@ pub(crate) enum Exported {
     Now(Option<Box<Chunk>>),
     /// Its question is to be put again, as this one, once the future has ended.
     Later(ChunkRequest, BoxFuture<'static, ()>),
-    /// Nothing, since it is waiting already.
+    /// Nothing, since it is waiting already, or its answer is on the way.
     Awaited,
 }
 
@@ -67,7 +74,7 @@ impl Exports {
         request: ChunkRequest,
         chain: &Chain,
     ) -> Exported {
-        if self.0.get(&asker).is_some_and(|(export, _)| export.is_being_made()) {
+        if self.held.get(&asker).is_some_and(|(export, _)| export.is_being_made()) {
             return Exported::Awaited;
         }
         self.chunk(host, asker, request, chain).unwrap_or(Exported::Now(None))
@@ -83,18 +90,25 @@ impl Exports {
         let (export, offset) = match request {
             ChunkRequest::Start { min_height } => (self.start(host, asker, min_height, chain)?, 0),
             ChunkRequest::Continue { height, offset } => {
-                let held = self.0.get(&asker).map(|(export, _)| export.clone());
+                let held = self.held.get(&asker).map(|(export, _)| export.clone());
                 (held.filter(|export| export.certified.header.height == height)?, offset)
             }
         };
-        self.0.insert(asker, (export.clone(), host.clock.elapsed() + IDLE));
+        self.held.insert(asker, (export.clone(), host.clock.elapsed() + IDLE));
         let Some((bytes, _)) = export.contents.clone().now_or_never() else {
             let again = ChunkRequest::Continue { height: export.certified.header.height, offset };
             return Some(Exported::Later(again, export.contents.clone().map(drop).boxed()));
         };
         let rest = bytes.get(usize::try_from(offset).ok()?..)?;
         if rest.len() > CHUNK_BYTES {
-            self.0.insert(asker, (export.clone(), host.clock.elapsed() + UNFINISHED_IDLE));
+            self.held.insert(asker, (export.clone(), host.clock.elapsed() + UNFINISHED_IDLE));
+            if let Peer::Replica(peer) = asker {
+                let (chunk, now) = ((export.certified.header.height, offset), host.clock.elapsed());
+                if self.sent.get(&peer).is_some_and(|it| it.0 == chunk && now < it.1 + REPEAT_PAUSE) {
+                    return Some(Exported::Awaited);
+                }
+                self.sent.insert(peer, (chunk, now));
+            }
         }
         Some(Exported::Now(Some(Box::new(Chunk {
             certified: export.certified.clone(),
@@ -113,20 +127,20 @@ impl Exports {
     ) -> Option<Arc<Export>> {
         let now = host.clock.elapsed();
         let is_auditor = |peer: &Peer| matches!(peer, Peer::Client(_));
-        let other_auditors = self.0.keys().filter(|&&peer| is_auditor(&peer) && peer != asker);
+        let other_auditors = self.held.keys().filter(|&&peer| is_auditor(&peer) && peer != asker);
         if chain.tip().height < min_height
             || (is_auditor(&asker) && other_auditors.count() >= AUDITORS)
         {
             return None;
         }
         // A peer repeats its question while the answer is on its way, and goes on from the first.
-        if let Some((held, _)) = self.0.get(&asker).filter(|_| !is_auditor(&asker))
+        if let Some((held, _)) = self.held.get(&asker).filter(|_| !is_auditor(&asker))
             && held.certified.header.height >= min_height
             && held.certified.header.view >= term::start_of(chain.tip().view)
         {
             return Some(held.clone());
         }
-        let newest = self.0.values().map(|(export, _)| export).max_by_key(|export| export.made);
+        let newest = self.held.values().map(|(export, _)| export).max_by_key(|export| export.made);
         match newest.filter(|export| export.contents.peek().is_none_or(|&(_, until)| now < until)) {
             Some(fresh) if fresh.certified.header.height >= min_height => Some(fresh.clone()),
             Some(_) if !is_auditor(&asker) => None,
@@ -143,8 +157,8 @@ impl Exports {
     }
 
     pub fn expire(&mut self, now: Duration) {
-        let waiting = self.0.values_mut().filter(|(export, _)| export.is_being_made());
+        let waiting = self.held.values_mut().filter(|(export, _)| export.is_being_made());
         waiting.for_each(|(_, until)| *until = now + IDLE);
-        self.0.retain(|_, (_, until)| now < *until);
+        self.held.retain(|_, (_, until)| now < *until);
     }
 }

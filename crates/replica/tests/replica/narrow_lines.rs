@@ -7,7 +7,7 @@ use tallyport_protocol::{
     Block, Certified, Inputs, Verified, encode,
     wire::{CHUNK_BYTES, Chunk, ChunkRequest, ToClient, ToReplica},
 };
-use tallyport_replica::messages::PeerMessage;
+use tallyport_replica::{Limits, messages::PeerMessage};
 use tokio::time::{Instant, sleep_until};
 
 use crate::stage::{ME, START_MS, Stage};
@@ -143,4 +143,19 @@ async fn only_one_try_at_a_snapshot_goes_on_while_it_is_as_quick_as_the_others()
 async fn another_takes_over_when_that_one_begins_to_trickle() {
     let asked = chunks_asked(ANSWER_TIME * 30, |chunk| chunk == 5).await;
     assert!(asked[0] >= 12, "{asked:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_whole_chunk_is_sent_again_only_after_a_pause() {
+    let mut stage = Stage::large(800_000, Limits::default()).await;
+    let (certified, _) = first_block(&stage);
+    let answer = |_, it| matches!(it, PeerMessage::WantChain(0)).then(|| chain_of(certified.clone()));
+    stage.play(Duration::from_secs(1), answer).await;
+    let mut copies = 0;
+    for _ in 0..8 {
+        stage.say(1, &PeerMessage::WantChunk(ChunkRequest::Start { min_height: 1 }));
+        let sent = stage.sent_to_replicas(Duration::from_millis(250)).await;
+        copies += sent.iter().filter(|it| matches!(it.1, PeerMessage::Chunk(Some(_)))).count();
+    }
+    assert_eq!(copies, 2);
 }

@@ -686,3 +686,25 @@ async fn a_slice_waits_for_the_tags_of_five_replicas_that_lead() {
     let taggers = Vec::from_iter(wires.state().slices[0].1.proof.tags.iter().map(|it| it.0));
     assert!(taggers.ends_with(&[2, 3, 4, 5, 6]), "{taggers:?}");
 }
+
+/// The other shard acknowledges nothing, while transfers to it fill the stream.
+#[tokio::test(start_paused = true)]
+async fn a_stream_that_is_stuck_is_repeated_only_in_short_slices() {
+    let mut shard = Shard::one_of_two().await;
+    shard.must_pay(Duration::from_secs(5)).await;
+    let (wires, rng) = (shard.wires.clone(), &mut StdRng::seed_from_u64(0));
+    let leg = |of, member| vec![Leg { account: AccountId::new(of, member), amount: Amount(1) }].into();
+    shard.submit((0..720).map(|number| {
+        let (debits, credits) = (leg(0, number % 8), leg(1, 0));
+        let payment = Action::Transfer(Transfer { debits, credits, ..Default::default() });
+        let id = RequestId::new(wires.true_date_ms(), rng);
+        let request = Request::new(CooperativeId(0), id, 60_000, payment);
+        request.sign(&wires.network, |_| wires.keyring.cooperatives.first()).unwrap()
+    }));
+    let heaviest = async || {
+        sleep(Duration::from_secs(1)).await;
+        mem::take(&mut wires.state().slices).iter().map(|(_, it)| it.delivery.weight()).max()
+    };
+    assert!(heaviest().await > Some(1_200));
+    assert!(heaviest().await.is_some_and(|it| (400..=1_000).contains(&it)));
+}
