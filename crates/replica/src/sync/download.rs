@@ -7,7 +7,7 @@
 //! f + 1 run at once, so one of them is always free for a correct peer. A replica that has many accounts already begins
 //! with as much more time and bytes, or every peer would make a snapshot in vain.
 //!
-//! While a chunk is arriving it is not asked for again, and its try's time stands still. A liar that trickles for ever
+//! While a chunk is arriving it is not asked for again, and its try's time stands still. A whole chunk renews that time. A liar that trickles for ever
 //! keeps only its own place among the f + 1.
 //!
 //! Tries share one line, so a try *yields* while one that has less left gets whole chunks at least half as fast as it did itself. A liar that
@@ -112,9 +112,10 @@ struct Download {
 }
 
 impl Downloads {
-    /// Whether a try is under way that may take more than the first budgets.
-    pub fn is_fetching_large(&self) -> bool {
-        self.scale > 0 && !self.current.is_empty()
+    /// Whether a correct peer is sending a snapshot, or anyone is quickly sending a large one.
+    pub fn is_under_way(&self, now: Duration) -> bool {
+        let is_quick = |it: &Download| it.progress.is_some_and(|it| now < it.1 + HEAD_START);
+        self.current.len() > FAULTS || (self.scale > 0 && self.current.values().any(is_quick))
     }
 
     /// How many times the first budgets of time and bytes a try has.
@@ -326,6 +327,7 @@ impl Synchronizer {
         rng: &mut impl CryptoRng,
     ) -> Option<Sequel> {
         let most_bytes = FIRST_BYTE_BUDGET * u64::from(self.downloads.budgets());
+        let time = FIRST_TIME_BUDGET * self.downloads.budgets();
         let download = self.downloads.current.get_mut(&peer)?;
         if download.certified.is_none() {
             // All who signed the block that a resume names are retired, but the council vouches for it.
@@ -362,6 +364,9 @@ impl Synchronizer {
             let next = ChunkRequest::Continue { height: header.height, offset };
             let now = host.clock.elapsed();
             download.asked = (next, now);
+            if is_whole {
+                download.deadline = now + time;
+            }
             download.progress = is_whole.then_some((chunk.total_bytes - offset, now));
             let began = download.coming.replace(now).unwrap_or(now);
             if self.downloads.rivals_progress(peer) > Some(began) {

@@ -104,7 +104,8 @@ impl Exports {
             self.held.insert(asker, (export.clone(), host.clock.elapsed() + UNFINISHED_IDLE));
             if let Peer::Replica(peer) = asker {
                 let (chunk, now) = ((export.certified.header.height, offset), host.clock.elapsed());
-                if self.sent.get(&peer).is_some_and(|it| it.0 == chunk && now < it.1 + REPEAT_PAUSE) {
+                if self.sent.get(&peer).is_some_and(|it| it.0 == chunk && now < it.1 + REPEAT_PAUSE)
+                {
                     return Some(Exported::Awaited);
                 }
                 self.sent.insert(peer, (chunk, now));

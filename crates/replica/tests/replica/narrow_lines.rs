@@ -149,7 +149,8 @@ async fn another_takes_over_when_that_one_begins_to_trickle() {
 async fn a_whole_chunk_is_sent_again_only_after_a_pause() {
     let mut stage = Stage::large(800_000, Limits::default()).await;
     let (certified, _) = first_block(&stage);
-    let answer = |_, it| matches!(it, PeerMessage::WantChain(0)).then(|| chain_of(certified.clone()));
+    let answer =
+        |_, it| matches!(it, PeerMessage::WantChain(0)).then(|| chain_of(certified.clone()));
     stage.play(Duration::from_secs(1), answer).await;
     let mut copies = 0;
     for _ in 0..8 {

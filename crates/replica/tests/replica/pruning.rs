@@ -82,12 +82,14 @@ async fn a_peer_for_which_a_snapshot_is_quicker_is_invited_to_take_one_and_still
     }
     for (behind, is_far) in [(STRETCH_VIEWS / 8, false), (STRETCH_VIEWS / 2, true)] {
         shard.stage.say(6, &PeerMessage::WantChain(height - behind));
-        let mut is_invited = false;
         let blocks = shard.stage.hear(|answer| {
-            is_invited |= matches!(answer, PeerMessage::Pruned);
+            // It would end the question, and the next peer would be asked for a copy.
+            assert!(!matches!(answer, PeerMessage::Pruned), "the invitation came first");
             if let PeerMessage::Chain(blocks) = answer { Some(blocks) } else { None }
         });
         assert_eq!(blocks.await[0].0.header.height, height - behind + 1);
+        let later = shard.stage.sent_to_replicas(Duration::from_millis(1)).await;
+        let is_invited = later.iter().any(|(_, it)| matches!(it, PeerMessage::Pruned));
         assert_eq!(is_invited, is_far, "{behind} blocks behind");
     }
 }

@@ -1,9 +1,12 @@
 //! A replica that is far behind its shard is not ready, although it votes and sees blocks become final.
 
-use std::{sync::{Arc, Mutex}, time::Duration};
+use std::{
+    sync::{Arc, Mutex},
+    time::Duration,
+};
 
-use tallyport_protocol::encode;
 use tallyport_archive::MemoryStore;
+use tallyport_protocol::encode;
 use tallyport_replica::{Limits, messages::PeerMessage};
 use tokio::time::sleep;
 
@@ -55,5 +58,8 @@ async fn a_peers_first_answer_is_short_and_later_ones_grow_as_the_replica_keeps_
     assert!(shard.gauges(LATE).await.is_ready);
     let answers = answers.lock().unwrap();
     let mut firsts = ALL.filter_map(|peer| answers.iter().find(|it| it.0 == peer));
-    assert!(firsts.all(|it| it.1 < 100_000) && answers.iter().any(|it| it.1 > 200_000), "{answers:?}");
+    assert!(
+        firsts.all(|it| it.1 < 100_000) && answers.iter().any(|it| it.1 > 200_000),
+        "{answers:?}"
+    );
 }

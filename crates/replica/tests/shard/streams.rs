@@ -693,7 +693,8 @@ async fn a_stream_that_is_stuck_is_repeated_only_in_short_slices() {
     let mut shard = Shard::one_of_two().await;
     shard.must_pay(Duration::from_secs(5)).await;
     let (wires, rng) = (shard.wires.clone(), &mut StdRng::seed_from_u64(0));
-    let leg = |of, member| vec![Leg { account: AccountId::new(of, member), amount: Amount(1) }].into();
+    let leg =
+        |of, member| vec![Leg { account: AccountId::new(of, member), amount: Amount(1) }].into();
     shard.submit((0..720).map(|number| {
         let (debits, credits) = (leg(0, number % 8), leg(1, 0));
         let payment = Action::Transfer(Transfer { debits, credits, ..Default::default() });
