@@ -2,7 +2,6 @@
 
 use std::thread;
 
-use tallyport_known_issue::known_issue;
 use tallyport_lab::sim::{Ground, Setup, simulate, sweep};
 
 #[test]
@@ -16,7 +15,6 @@ fn seeds_on_narrow_lines_keep_every_promise() {
 }
 
 #[test]
-#[known_issue(T94)]
 fn nor_is_a_transfer_refused_on_them_while_there_are_quorums() {
     let setup = Setup { ground: Ground::Narrow, ..Setup::default() };
     assert_eq!(simulate(3, setup, None).violations, [""; 0]);

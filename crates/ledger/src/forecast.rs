@@ -63,6 +63,11 @@ impl<'a> Forecast<'a> {
         Self { network, shard, time_ms, timers, streams, books, pauses, kept: BTreeSet::new() }
     }
 
+    /// The block's date.
+    pub fn time_ms(&self) -> u64 {
+        self.time_ms
+    }
+
     /// Whether the block may start a frame with this deadline.
     pub fn is_in_time(&self, start_by_ms: u64) -> bool {
         self.timers.allow_start(start_by_ms)

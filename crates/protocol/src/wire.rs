@@ -89,7 +89,7 @@ pub enum ToReplica {
     /// Spare copies of frames that have just gone to another replica. A request that is decided
     /// already gets no answer, since its decision is on its way.
     SpareFrames(Vec<Frame>),
-    /// Like [`Self::Frames`], for frames that have only cancellations. They wait behind no other frame.
+    /// Like [`Self::Frames`], for frames that have only cancellations. They wait behind no other frame, and only a few are answered.
     Withdrawals(Vec<Frame>),
     /// Only release 0.2.0 sent this, and it is declined. It keeps the later variants' numbers.
     AskLapse(Serial, LapseQuestion),

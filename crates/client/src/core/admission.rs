@@ -166,8 +166,8 @@ impl Core {
             demand = self::demand(&self.network, &signed);
         }
         quota.note_sent(key.id);
-        let flight = takes_room
-            .then(|| windows.enter(now, &demand, (home, self.routes.tip(home)), &self.network));
+        let known = (home, self.routes.tip(home), self.routes.round_trip(home));
+        let flight = takes_room.then(|| windows.enter(now, &demand, known, &self.network));
         let call = if is_repeat { Call::Repeat } else { Call::New };
         let patience = self.deadline.saturating_sub(now - at);
         let wait = Wait::begin(now, (call, key, home), proofs, reply, patience, &mut self.routes);

@@ -5,8 +5,9 @@
 //! [`LONGEST_WAIT`]. So a burst, or what an outage has left, is
 //! sent whole if home can take it in that time. Time in which home has [stalled](super::progress::Progress::is_stalled) does not count.
 //!
-//! The backlog is *overloaded* once a queue has grown for a second while it moved, and holds over 2 s of work. Waiting then
-//! helps nobody. So while most of a window is waiting, a request waits only for [`BRIEF_WAIT`]. Beyond a window, new ones are refused at once.
+//! The backlog is *overloaded* once a queue has grown for a second while it moved, and holds over 2 s of work, or once a request has waited in vain.
+//! Waiting then helps nobody. So a request waits only for [`OVERLOAD_WAIT`], or for [`BRIEF_WAIT`] while most of a window is waiting.
+//! Beyond a window, new ones are refused at once.
 
 use std::{
     collections::{BTreeMap, BTreeSet, VecDeque},
@@ -24,6 +25,7 @@ use crate::clock::{Moment, on_tick};
 
 /// With its time in flight, that is about a request's [patience](super::attempt::PATIENCE).
 const LONGEST_WAIT: Duration = Duration::from_secs(4);
+const OVERLOAD_WAIT: Duration = Duration::from_millis(1_500);
 const BRIEF_WAIT: Duration = Duration::from_millis(500);
 
 /// Overload is over when nothing has been refused for this long.
@@ -168,8 +170,12 @@ impl Backlog {
             let next = self.queues.iter_mut().rev().find_map(|(&way, queue)| {
                 let is_long =
                     now < self.overloaded_until && queue.weight > windows.size(way) / 3 * 2;
-                let demand = &queue.waiting.front()?.submission.demand;
-                let left = LONGEST_WAIT.saturating_sub(windows.expected_queue(demand));
+                let Taken { submission: Submission { demand, .. }, at, .. } =
+                    queue.waiting.front()?;
+                // It gives way only to a newer one, since one slow decision may be of a pause.
+                let expected = (queue.waiting.len() > 1).then(|| windows.expected_queue(demand));
+                let left = LONGEST_WAIT.saturating_sub(expected.unwrap_or_default());
+                let left = if *at < self.overloaded_until { left.min(OVERLOAD_WAIT) } else { left };
                 let patience = if is_long { BRIEF_WAIT } else { left.max(BRIEF_WAIT) };
                 let has_room = windows.has_room(now, way, demand);
                 Some((way, queue.pop([self.clock.checked_sub(patience), abandoned], has_room)?))
@@ -179,6 +185,9 @@ impl Backlog {
                 return None;
             };
             self.ids.remove(&taken.submission.key().id);
+            if exit == Exit::HasWaited {
+                self.overloaded_until = now + RESPITE;
+            }
             if exit != Exit::HasRoom {
                 return Some((taken, exit));
             } else if let Some(taken) = self.offer(now, taken, Some(way), windows) {

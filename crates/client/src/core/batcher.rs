@@ -23,7 +23,7 @@ use std::{
 };
 
 use tallyport_protocol::{
-    CooperativeId, FAULTS, Network, ReplicaId, ShardId, Timing, wire::ToReplica,
+    CooperativeId, FAULTS, Frame, Network, ReplicaId, ShardId, Timing, wire::ToReplica,
 };
 
 use super::{
@@ -98,6 +98,8 @@ struct Trip {
     copies: Vec<Moment>,
     /// Whether the attempt has yet to leave.
     is_new: bool,
+    /// Whether its first round of copies is over.
+    is_late: bool,
     /// How long it rests after its next copy.
     pause: Duration,
 }
@@ -105,7 +107,8 @@ struct Trip {
 impl Trip {
     fn new(attempt: Attempt, from: Moment, routes: &Routes) -> Self {
         let pause = first_pause(routes.timing()) + routes.leeway(attempt.frame.home, 2);
-        Self { attempt, sent: ReplicaSet::default(), copies: vec![from], is_new: true, pause }
+        let sent = ReplicaSet::default();
+        Self { attempt, sent, copies: vec![from], is_new: true, is_late: false, pause }
     }
 }
 
@@ -166,6 +169,7 @@ impl Batcher {
     /// Sends everything again, because home may have lost it all, or its deadlines were wrong.
     pub fn start_over(&mut self, now: Moment, timing: &Timing) {
         self.riding.extend(mem::take(&mut self.resting).into_values().flatten());
+        self.riding.sort_by_key(|trip| trip.attempt.ends);
         for trip in &mut self.riding {
             (trip.copies, trip.is_new, trip.pause) = (vec![now], true, first_pause(timing));
             trip.sent = ReplicaSet::default();
@@ -412,18 +416,21 @@ impl Batcher {
             depot.routes.outbox.ask_for_news(to, network);
         }
 
-        let [mut wanted, mut spares, mut cancellations, mut co_paid, mut twins] =
+        let [mut wanted, mut spares, mut cancellations, mut co_paid, mut twins]: [Vec<Frame>; _] =
             Default::default();
-        let second = depot.routes.second_path(now, to);
+        let (second, mut asks_again) = (depot.routes.second_path(now, to), false);
         let boards = |trip: &mut Trip| {
             let is_due = trip.copies.last().is_some_and(|&from| from <= now);
             (takes_spares || is_due) && trip.sent.insert(to)
         };
         for mut trip in Vec::from_iter(self.riding.extract_if(.., boards)) {
-            let Trip { attempt, copies, is_new, pause, sent } = &mut trip;
+            let Trip { attempt, copies, is_new, is_late, pause, sent } = &mut trip;
             attempt.keep_only(network, |id| depot.waits.needs_home(id));
+            // A frame that is no spare asks for its decisions too. A busy client's first round would draw too many copies.
+            let is_early = copies.pop().is_some_and(|from| at.max(now) < from);
             let is_spare =
-                copies.pop().is_some_and(|from| at.max(now) < from) && attempt.place.is_some();
+                attempt.place.is_some() && (is_early || (!*is_late && depot.routes.is_busy));
+            asks_again |= *is_late && !is_spare && !attempt.are_cancellations;
             let is_renewed = attempt.renew(now, times, network, depot.signer);
             if is_renewed || *is_new {
                 // A renewal is most likely for a queue, which more copies would only lengthen.
@@ -431,10 +438,10 @@ impl Batcher {
                 *copies = more.iter().rev().copied().collect();
                 if !is_renewed && second.is_some_and(|it| sent.insert(it)) {
                     copies.pop();
-                    Vec::push(&mut twins, attempt.frame.clone());
+                    twins.push(attempt.frame.clone());
                 }
                 if attempt.frame.requests().any(|it| !it.signatures.is_empty()) {
-                    Vec::push(&mut co_paid, attempt.frame.clone());
+                    co_paid.push(attempt.frame.clone());
                 }
             }
             let frames = match (attempt.are_cancellations, is_spare) {
@@ -445,11 +452,20 @@ impl Batcher {
             frames.push(attempt.frame.clone());
             if copies.is_empty() || (is_lagging && !attempt.are_cancellations) {
                 let length = attempt.next_ends(times).fold(*pause, Duration::min);
-                *pause = (*pause * 2).min(LONGEST_PAUSE);
+                (*pause, *is_late) = ((*pause * 2).min(LONGEST_PAUSE), true);
                 self.rest(now, length, trip);
             } else {
                 self.riding.push(trip);
             }
+        }
+        let asked = || wanted.iter().flat_map(Frame::requests);
+        if asks_again && !depot.routes.outbox.admits_copies(now, to, asked().count()) {
+            asked().for_each(|it| depot.routes.outbox.lookup_again(to, it.request.key));
+            spares.append(&mut wanted);
+        }
+        // A replica answers only a few cancellations of what it has decided.
+        for frame in cancellations.iter() {
+            frame.requests().for_each(|it| depot.routes.outbox.lookup_again(to, it.request.key));
         }
         depot.routes.outbox.send_frames(to, spares, ToReplica::SpareFrames);
         depot.routes.outbox.send_frames(to, wanted, ToReplica::Frames);

@@ -36,6 +36,7 @@ pub struct ClockOffsets {
     /// When the next regular one is due.
     next: Moment,
     answers: [Option<ClockOffset>; REPLICAS],
+    round_trip: Option<Duration>,
 }
 
 /// One replica's latest answer. Each figure is less the client's [`Moment`], so it stays true as time passes.
@@ -97,6 +98,10 @@ impl ClockOffsets {
                 tip.elapsed_ms + date_ms.saturating_sub(tip.date_ms).min(MOST_UNPROVED_MS);
             (less(tip.elapsed_ms, now), less(present_ms, now))
         });
+        if serial == self.serial {
+            let took = now - self.pinged_at;
+            self.round_trip = Some(self.round_trip.map_or(took, |it| it.min(took)));
+        }
         let date_ms = less(date_ms, if serial == self.serial { self.pinged_at } else { now });
         let answer = &mut self.answers[usize::from(index)];
         let dates_ms = [date_ms, answer.map_or(date_ms, |it| it.dates_ms[0])];
@@ -114,6 +119,11 @@ impl ClockOffsets {
                 *proved_ms = less(tip.elapsed_ms + step_ms, now).max(*proved_ms);
             }
         }
+    }
+
+    /// The shortest time that any ping has taken. Neither a queue nor a liar can lengthen it.
+    pub fn round_trip(&self) -> Duration {
+        self.round_trip.unwrap_or_default()
     }
 
     /// What a replica's clock shows when a message reaches it, less the moment at which that left.

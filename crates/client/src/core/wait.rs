@@ -335,6 +335,7 @@ impl Wait {
         if !self.proofs.is_of_former_home {
             routes.follow(now, home);
         }
+        let is_unasked = self.is_unasked();
         let dialled = self.proofs.lacking().filter(|_| dials_from <= now);
         for shard in (!is_old).then_some(home).into_iter().chain(dialled) {
             let asked = &mut self.talks.entry(shard).or_default().asked;
@@ -346,12 +347,12 @@ impl Wait {
                 }
                 for _ in 0..count {
                     let Some(replica) = routes.nearest_unasked(now, shard, asked) else { break };
-                    routes.look_up(now, replica, key);
+                    routes.look_up(now, replica, key, is_unasked);
                     routes.visits.exempt(replica);
                 }
             } else if let Some(replica) = routes.visits.open_to(shard, *asked) {
                 asked.insert(replica);
-                routes.look_up(now, replica, key);
+                routes.look_up(now, replica, key, is_unasked);
             } else {
                 unlinked.push(shard);
             }
@@ -373,7 +374,7 @@ impl Wait {
             let Some(replica) = *host else { return };
             asked.insert(replica);
             routes.visits.make_room(replica, &mut routes.outbox);
-            routes.look_up(now, replica, self.key);
+            routes.look_up(now, replica, self.key, self.is_unasked());
         }
     }
 
@@ -475,6 +476,11 @@ impl Wait {
             .any(|(&shard, talk)| talk.said_too_old.len() > FAULTS && self.awaits(shard))
     }
 
+    /// Whether nothing that it lacks can be on its way, since it is not sent unasked and no answer is overdue.
+    fn is_unasked(&self) -> bool {
+        self.call != Call::New && self.retries == 0
+    }
+
     fn is_unrationed(&self, now: Moment) -> bool {
         self.relayed.and_then(|it| it.unrationed_from).is_some_and(|from| from <= now)
     }
@@ -492,7 +498,7 @@ impl Wait {
 
     fn ask_next(&mut self, now: Moment, shard: ShardId, routes: &mut Routes) {
         if let Some(next) = routes.rotate(now, shard, &mut self.talk(shard).asked) {
-            routes.look_up(now, next, self.key);
+            routes.look_up(now, next, self.key, self.is_unasked());
             if self.is_unrationed(now) || self.former_homes.contains(&shard) {
                 routes.visits.exempt(next);
             }

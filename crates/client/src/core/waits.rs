@@ -12,8 +12,8 @@ use std::{
 
 use slotmap::{DefaultKey, SlotMap};
 use tallyport_protocol::{
-    CooperativeId, Decision, Few, Header, LiveNetwork, Network, Outcome, Reason, ReplicaId,
-    Request, RequestKey, ShardId,
+    CooperativeId, Decision, Few, Header, LiveNetwork, Network, ReplicaId, Request, RequestKey,
+    ShardId,
 };
 
 use super::{
@@ -57,7 +57,7 @@ struct Slot {
     wait: Box<Wait>,
     /// The batcher asks this of whole frames, again and again, and each wait is a cache miss.
     needs_home: bool,
-    /// Until home has decided it, if it takes room in the window.
+    /// If it takes room in the windows.
     flight: Option<FlightId>,
 }
 
@@ -119,6 +119,10 @@ impl Waits {
         self.waits.get(id.1).is_some_and(|slot| slot.needs_home)
     }
 
+    pub fn is_open(&self, key: RequestKey) -> bool {
+        self.by_key.contains_key(&key)
+    }
+
     /// Whether any wait needs this decision of this block.
     pub fn wants(&self, block: &Header, decision: &Decision) -> bool {
         self.on(decision.key).any(|wait| wait.proofs.wants(&self.network, block, decision))
@@ -154,19 +158,30 @@ impl Waits {
         }
         // The last is no copy.
         let mut copies = iter::repeat_n(evidence, self.on(decision.key).count());
-        self.update_all(decision.key, |wait, network, leftovers| {
-            if let Some(evidence) = copies.next()
-                && wait.proofs.wants(network, evidence.finality.header(), &decision)
-            {
-                news = news.or(wait.awaited_for(now));
-                wait.proofs.add(network, evidence);
-                wait.home = wait.proofs.home();
-                if shard == wait.home {
-                    leftovers.give_to(network, decision.key, &mut wait.proofs);
-                }
-                wait.answered(now, shard, routes);
+        for &slot in self.slots(decision.key).iter() {
+            let (Slot { wait, flight, .. }, network) = (&mut self.waits[slot], &self.network);
+            let Some(evidence) = copies
+                .next()
+                .filter(|it| wait.proofs.wants(network, it.finality.header(), &decision))
+            else {
+                continue;
+            };
+            let due = wait.due;
+            news = news.or(wait.awaited_for(now));
+            wait.proofs.add(network, evidence);
+            wait.home = wait.proofs.home();
+            if shard == wait.home {
+                self.leftovers.give_to(network, decision.key, &mut wait.proofs);
             }
-        });
+            wait.answered(now, shard, routes);
+            if let Some((flight, sender)) =
+                flight.zip(self.senders.get_mut(&decision.key.submitter))
+            {
+                let is_settled = wait.proofs.is_settled();
+                sender.windows.measure(now, flight, |it| !is_settled && wait.proofs.lacks(it));
+            }
+            self.updated((decision.key, slot), due);
+        }
         news
     }
 
@@ -332,12 +347,10 @@ impl Waits {
         &Decision { key, outcome, .. }: &Decision,
         block: &Header,
     ) {
-        let has_expired = matches!(outcome, Outcome::Aborted { reason: Reason::Expired, .. });
         let Some(Sender { windows, .. }) = self.senders.get_mut(&key.submitter) else { return };
         for &slot in self.by_key.get(&key).into_iter().flat_map(|it| it.iter()) {
-            if let Some(flight) = self.waits[slot].flight.take() {
-                windows.measure(now, flight, (block, has_expired));
-                windows.leave(flight);
+            if let Some(flight) = self.waits[slot].flight {
+                windows.decided(now, flight, (block, outcome));
             }
         }
     }
@@ -349,7 +362,7 @@ impl Waits {
             for Slot { wait, .. } in self.waits.values().filter(|it| it.wait.home == home) {
                 let able =
                     replicas.iter().filter(|&&it| wait.proofs.lacks(home) || Some(it) == relay);
-                able.for_each(|&replica| routes.outbox.lookup(replica, wait.key));
+                able.for_each(|&replica| routes.outbox.lookup_again(replica, wait.key));
             }
         }
     }
@@ -375,24 +388,30 @@ impl Waits {
         self.by_key.get(&key).cloned().unwrap_or_default()
     }
 
-    /// Changes every wait on an id, keeps the schedule true, and ends those that are then over.
+    /// Changes every wait on an id.
     fn update_all(
         &mut self,
         key: RequestKey,
         mut change: impl FnMut(&mut Wait, &Network, &Leftovers),
     ) {
         for &slot in self.slots(key).iter() {
-            let Slot { wait, needs_home, .. } = &mut self.waits[slot];
-            let (id, due) = ((key, slot), wait.due);
+            let wait = &mut self.waits[slot].wait;
+            let due = wait.due;
             change(wait, &self.network, &self.leftovers);
-            *needs_home = wait.proofs.lacks(wait.home);
-            if wait.due != due {
-                self.schedule.remove(&(due, id));
-                self.schedule.insert((wait.due, id));
-            }
-            if wait.is_over() {
-                self.remove(id).end();
-            }
+            self.updated((key, slot), due);
+        }
+    }
+
+    /// Keeps the schedule true after a change of a wait that was `due`, and ends it if it is over.
+    fn updated(&mut self, id: WaitId, due: Moment) {
+        let Slot { wait, needs_home, .. } = &mut self.waits[id.1];
+        *needs_home = wait.proofs.lacks(wait.home);
+        if wait.due != due {
+            self.schedule.remove(&(due, id));
+            self.schedule.insert((wait.due, id));
+        }
+        if wait.is_over() {
+            self.remove(id).end();
         }
     }
 

@@ -1,4 +1,4 @@
-//! How many legs one cooperative may have *in flight*: sent to its home, and not yet decided there.
+//! How many legs one cooperative may have *in flight*: sent to its home, and not yet proved by the shard of a window.
 //!
 //! All that is sent is owed a certified decision, so a window holds under a second of its shard's real speed. Each decision
 //! measures that anew. If `n` legs were decided while a request waited for `d`, then
@@ -14,14 +14,16 @@
 //!
 //! A delay that is no queue must not shrink it. So the *horizon* is the longest of:
 //!
-//! - [`TARGET`], or three times what the manifest expects of a decision. It is twice that for another shard's window, which
-//!   should bind only when that shard is the slower.
+//! - [`TARGET`], or three times what the manifest expects of a decision, with any further round trip of the client's.
 //! - The time of [`BLOCKS`] blocks, which covers stalls and slow disks.
 //! - Twice the [path](Path), for transfers that all await another shard's vote.
+//!
+//! The first two are doubled for another shard's window, which should bind only when that shard, or the line that brings its proofs, is the slower.
 //!
 //! # Where a wait counts
 //!
 //! Every request begins in home's window. It also counts in that of each other shard, and each moving cooperative, that it may wait for.
+//! It leaves home's with home's decision, and another shard's with that shard's proof.
 //! Only a decision says that home has started a request, so the client tells the causes apart by comparing requests:
 //!
 //! - If home decides a request that avoids one of those, any that has waited for it [twice](OVERTAKEN) as long is not waiting for home.
@@ -32,7 +34,7 @@
 //! # Heavy requests
 //!
 //! Any window lets one request go, so hundreds of cooperatives with one payroll each could bury a shard. After a heavy request has
-//! queued behind other cooperatives' work, the next one therefore [rests](REST) in the client, where it can still be refused.
+//! queued behind other cooperatives' work, the next one of its way therefore [rests](REST) in the client, where it can still be refused.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -43,7 +45,8 @@ use std::{
 
 use slotmap::{SlotMap, new_key_type};
 use tallyport_protocol::{
-    CooperativeId, Few, Header, Leg, MAX_LEGS, Network, REPLICAS, ShardId, Short,
+    CooperativeId, Few, Header, Leg, MAX_LEGS, Network, Outcome, REPLICAS, Reason, ShardId, Short,
+    Timing,
 };
 
 use crate::clock::Moment;
@@ -80,9 +83,9 @@ const SCOUTS_FROM: u32 = 16;
 /// A heavy request has had a *crowd* if home decided so many times more meanwhile than the window's own.
 const CROWD: u64 = 4;
 
-/// The next one then rests for so many times the delay beyond two horizons, up to the longest rest.
+/// The next one then rests for so many times the delay beyond two horizons, up to the longest rest, which a backlog outlasts.
 const REST: u32 = 3;
-const LONGEST_REST: Duration = Duration::from_secs(4);
+const LONGEST_REST: Duration = Duration::from_millis(3_900);
 
 /// What a request may wait for, in the order in which it does so in the [backlog](super::backlog).
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -148,6 +151,18 @@ struct Flight {
     terms: (u32, Duration),
     /// The windows in which it counts, ascending, each with its count of decided legs.
     counts: Short<(Way, u64), 2>,
+    start: Option<Start>,
+}
+
+/// What home's decision has shown.
+#[derive(Clone, Copy)]
+struct Start {
+    /// That of home's window, but for any path, and its least size.
+    horizon: Duration,
+    least: u32,
+    abort: Option<Reason>,
+    is_local: bool,
+    had_crowd: bool,
 }
 
 #[derive(Default)]
@@ -156,8 +171,6 @@ pub struct Windows {
     flights: SlotMap<FlightId, Flight>,
     /// The flights that count both at home and further on, oldest first. Any but the first may have ended.
     shared: VecDeque<FlightId>,
-    /// The latest rest. One quick decision only halves it, since the leaders' queues differ widely.
-    rest: Duration,
 }
 
 #[derive(Default)]
@@ -168,12 +181,16 @@ struct Window {
     heavy: u32,
     /// The part that counts both at home and further on.
     shared: u32,
+    /// The part that home has decided, and that awaits the other shard's proof.
+    unproved: u32,
     /// All legs that home has had room for.
     decided: u64,
     /// When it last had, or when the window was last empty.
     moved_at: Moment,
     /// When the request left by which the size was last measured.
     measured_from: Moment,
+    /// The latest rest. One quick decision only halves it, since the leaders' queues differ widely.
+    rest: Duration,
     /// Until when it lets no heavy request go.
     rests_until: Moment,
     path: Path,
@@ -208,13 +225,15 @@ impl Windows {
 
     /// For how long a request may have to queue at home behind a crowd. An unlucky one does so far longer than the last.
     pub fn expected_queue(&self, demand: &Demand) -> Duration {
-        if demand.weight > HEAVY { 2 * self.rest } else { Duration::ZERO }
+        let windows = demand.windows().filter(|_| demand.weight > HEAVY);
+        2 * windows.filter_map(|it| Some(self.windows.get(&it)?.rest)).max().unwrap_or_default()
     }
 
     /// The last request may overfill a window, so any weight goes in the end. Requests that seem to wait for a stalled shard
     /// take no room from those that avoid it.
     pub fn has_room(&self, now: Moment, way: Way, demand: &Demand) -> bool {
-        let Some(&Window { size, in_flight, heavy, .. }) = self.windows.get(&way.max(Way::Home))
+        let Some(&Window { size, in_flight, heavy, unproved, moved_at, .. }) =
+            self.windows.get(&way.max(Way::Home))
         else {
             return true;
         };
@@ -224,8 +243,10 @@ impl Windows {
                 && (heavy < size || self.has_room(now, Way::Home, demand));
         }
         let excused = if demand.weight > HEAVY { 0 } else { heavy.min(MAX_LEGS as u32) };
+        // A shard that is out does not stop home from deciding.
+        let excused = excused + if moved_at + 2 * TARGET <= now { unproved } else { 0 };
         let stuck = self.further().filter(|(_, it)| it.moved_at + TARGET <= now);
-        in_flight - excused < size
+        in_flight < size.saturating_add(excused)
             || (way == Way::Home && in_flight < size + stuck.map(|(_, it)| it.shared).sum::<u32>())
             || self.is_scout(way, demand)
     }
@@ -242,17 +263,19 @@ impl Windows {
                 || self.further().any(|(way, it)| has_all(it) && !further.contains(way)))
     }
 
-    /// Counts a request that leaves for `home`, of which this is the latest header.
+    /// Counts a request that leaves for `home`, given its latest header and the round trip to it.
     pub fn enter(
         &mut self,
         now: Moment,
         demand: &Demand,
-        (home, tip): (ShardId, Option<&Header>),
+        (home, tip, round_trip): (ShardId, Option<&Header>, Duration),
         network: &Network,
     ) -> FlightId {
         let share = FIRST_SIZES / network.residents(home).len().max(1) as u32;
         let first_size = share.clamp(*FIRST_SIZE.start(), *FIRST_SIZE.end());
-        let target = TARGET.max(3 * Duration::from_millis(network.timing().decision_delay_ms()));
+        let [usual, crossing] = [Timing::decision_delay_ms, Timing::crossing_ms]
+            .map(|it| Duration::from_millis(it(network.timing())));
+        let target = TARGET.max(3 * (usual + round_trip.saturating_sub(2 * crossing)));
         let open = |way| {
             let window = self.windows.entry(way).or_default();
             if window.in_flight == 0 {
@@ -269,6 +292,7 @@ impl Windows {
             home: tip.map_or((0, 0), |it| (it.height, it.decided)),
             terms: (first_size, target),
             counts: demand.windows().map(open).collect(),
+            start: None,
         };
         flight.count(&mut self.windows, |sum, legs| *sum += legs);
         let id = self.flights.insert(flight);
@@ -276,70 +300,106 @@ impl Windows {
         id
     }
 
-    /// Measures by home's decision in this `block`. A request that `has_expired` was never started, and shows no speed.
-    pub fn measure(&mut self, now: Moment, id: FlightId, (block, has_expired): (&Header, bool)) {
-        let delay = (now - self.flights[id].at).max(Duration::from_millis(1));
-        if !has_expired {
+    /// Notes home's decision in this `block`.
+    pub fn decided(&mut self, now: Moment, id: FlightId, (block, outcome): (&Header, Outcome)) {
+        let flight = &self.flights[id];
+        if flight.start.is_some() {
+            return;
+        }
+        let delay = (now - flight.at).max(Duration::from_millis(1));
+        let abort = if let Outcome::Aborted { reason, .. } = outcome { Some(reason) } else { None };
+        if abort != Some(Reason::Expired) {
             self.pass_on(now, id, OVERTAKEN * delay);
         }
-        let flight = &self.flights[id];
-        let is_local = flight.counts.iter().all(|it| it.0 == Way::Home);
-        let path = if is_local || has_expired { Duration::ZERO } else { delay };
-        let blocks = block.height.saturating_sub(flight.home.0).max(1) as f64;
+        let flight = &mut self.flights[id];
         let (first_size, target) = flight.terms;
+        let blocks = block.height.saturating_sub(flight.home.0).max(1) as f64;
         // A header counts decisions, and not their legs.
         let load = block.decided.saturating_sub(flight.home.1).saturating_mul(flight.weight.into());
         let (usual_blocks, least) = match load {
             ..SLIGHT_LOAD => (REPLICAS as f64, first_size / SLIGHT_PARTS),
             _ => (BLOCKS, 1),
         };
-        if flight.weight > HEAVY {
-            self.rest /= 2;
+        let horizon = target.max(delay.mul_f64(usual_blocks / blocks));
+        let is_local = flight.counts.iter().all(|it| it.0 == Way::Home);
+        let mut had_crowd = false;
+        for &(way, before) in flight.counts.iter().filter(|_| flight.weight > HEAVY) {
+            let window = self.windows.entry(way).or_default();
+            let is_crowd = load >= CROWD * (window.decided - before + u64::from(flight.weight));
+            (window.rest, had_crowd) = (window.rest / 2, had_crowd || is_crowd);
+            // One that may have waited for another shard holds up none that avoids it.
+            if is_crowd && abort != Some(Reason::ShardUnavailable) && (is_local || way != Way::Home)
+            {
+                let excess = delay.saturating_sub(2 * horizon);
+                window.rest = window.rest.max(REST * excess).min(LONGEST_REST);
+                window.rests_until = now + window.rest;
+            }
         }
-        for &(way, before) in flight.counts.iter() {
+        let start = Start { horizon, least, abort, is_local, had_crowd };
+        flight.recount(&mut self.windows, |it| it.start = Some(start));
+        self.forget_unshared();
+    }
+
+    /// Takes a request that home has decided out of each window whose shard's proof it no longer `lacks`, and measures those.
+    pub fn measure(&mut self, now: Moment, id: FlightId, lacks: impl Fn(ShardId) -> bool) {
+        let flight = &mut self.flights[id];
+        let Some(Start { horizon, least, abort, is_local, had_crowd }) = flight.start else {
+            return;
+        };
+        let delay = (now - flight.at).max(Duration::from_millis(1));
+        // It was never started then, and shows no speed.
+        let has_expired = abort == Some(Reason::Expired);
+        let is_declined = !matches!(abort, None | Some(Reason::Expired | Reason::ShardUnavailable));
+        let path = if is_local || has_expired { Duration::ZERO } else { delay };
+        let is_awaited = |way| matches!(way, Way::Shard(shard) if lacks(shard));
+        for &(way, before) in flight.counts.iter().filter(|it| !is_awaited(it.0)) {
             let window = self.windows.entry(way).or_default();
             if !has_expired {
                 (window.decided, window.moved_at) =
                     (window.decided + u64::from(flight.weight), now);
             }
-            let decided = window.decided - before;
-            let had_crowd =
-                flight.weight > HEAVY && load >= CROWD * decided.max(flight.weight.into());
-            let target = if way == Way::Home { target } else { 2 * target };
+            // One that home has declined may never have been there.
+            if way != Way::Home && is_declined {
+                continue;
+            }
+            let horizon = if way == Way::Home { horizon } else { 2 * horizon };
             // With one request in flight, a crowd's standing queue would pass for a path.
             let path = if had_crowd { Duration::ZERO } else { window.path.measure(now, path) };
-            let gain = target.max(2 * path).div_duration_f64(delay).max(usual_blocks / blocks);
-            if had_crowd {
-                let excess = delay.mul_f64((1.0 - 2.0 * gain).max(0.0));
-                self.rest = self.rest.max(REST * excess).min(LONGEST_REST);
-                window.rests_until = now + self.rest;
-            }
+            let gain = horizon.max(2 * path).div_duration_f64(delay);
             // A straggler knows less than the requests that have overtaken it.
             if window.measured_from <= flight.at {
-                let probe = (PROBE * gain * gain).min(first_size.into());
-                window.size = least.max((decided as f64 * gain + probe) as u32);
+                let probe = (PROBE * gain * gain).min(flight.terms.0.into());
+                window.size = least.max(((window.decided - before) as f64 * gain + probe) as u32);
                 window.measured_from = flight.at;
             }
         }
+        flight.recount(&mut self.windows, |it| it.counts.retain(|it| is_awaited(it.0)));
     }
 
     pub fn leave(&mut self, id: FlightId) {
         let flight = self.flights.remove(id).expect("a flight ends once");
         flight.count(&mut self.windows, |sum, legs| *sum -= legs);
-        while self.shared.pop_front_if(|it| !self.flights.contains_key(*it)).is_some() {}
+        self.forget_unshared();
+    }
+
+    fn forget_unshared(&mut self) {
+        let is_over = |it: &mut FlightId| self.flights.get(*it).is_none_or(|it| it.start.is_some());
+        while self.shared.pop_front_if(is_over).is_some() {}
     }
 
     /// Takes the requests that have waited for longer than this out of home's window, if they count in one that `decided` has avoided.
     fn pass_on(&mut self, now: Moment, decided: FlightId, longest: Duration) {
         let own = self.flights[decided].counts.clone();
         let is_avoided = |&(way, _): &(Way, u64)| own.iter().all(|it| it.0 != way);
-        let is_due = |it: &Flight| it.at + longest < now && it.counts[1..].iter().any(is_avoided);
+        let is_due = |it: &Flight| {
+            it.start.is_some() || (it.at + longest < now && it.counts[1..].iter().any(is_avoided))
+        };
         while let Some(id) = self.shared.pop_front_if(|it| self.flights.get(*it).is_none_or(is_due))
         {
-            let Some(flight) = self.flights.get_mut(id) else { continue };
-            flight.count(&mut self.windows, |sum, legs| *sum -= legs);
-            flight.counts.remove(0);
-            flight.count(&mut self.windows, |sum, legs| *sum += legs);
+            let Some(flight) = self.flights.get_mut(id).filter(|it| it.start.is_none()) else {
+                continue;
+            };
+            flight.recount(&mut self.windows, |it| _ = it.counts.remove(0));
             // Home has had room for it, unless it was left out for its weight.
             let legs = if flight.weight > HEAVY { 0 } else { flight.weight };
             self.windows.entry(Way::Home).or_default().decided += u64::from(legs);
@@ -352,6 +412,13 @@ impl Windows {
 }
 
 impl Flight {
+    /// Changes it, and keeps the windows' sums true.
+    fn recount(&mut self, windows: &mut BTreeMap<Way, Window>, change: impl FnOnce(&mut Self)) {
+        self.count(windows, |sum, legs| *sum -= legs);
+        change(self);
+        self.count(windows, |sum, legs| *sum += legs);
+    }
+
     /// Adds its legs to each sum that they are part of, or takes them away.
     fn count(&self, windows: &mut BTreeMap<Way, Window>, change: impl Fn(&mut u32, u32)) {
         let is_shared = matches!(self.counts[..], [(Way::Home, _), _, ..]);
@@ -360,6 +427,7 @@ impl Flight {
             change(&mut window.in_flight, self.weight);
             change(&mut window.heavy, if self.weight > HEAVY { self.weight } else { 0 });
             change(&mut window.shared, if is_shared { self.weight } else { 0 });
+            change(&mut window.unproved, if self.start.is_some() { self.weight } else { 0 });
         }
     }
 }

@@ -108,6 +108,17 @@ async fn a_burst_that_takes_home_longer_than_one_attempt_lasts_commits_whole() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_client_that_is_further_away_than_the_manifest_says_has_none_of_a_burst_refused() {
+    let mut home = Home::new(usize::MAX);
+    home.stage.set_round_trip(400);
+    home.blocks_to_decide = 5;
+    home.run(20, 1, &[0]).await;
+    home.run(1, 6_000, &[0]).await;
+    home.finish().await;
+    assert_eq!(home.committed.len(), 6_020);
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_path_that_takes_three_seconds_carries_its_load_from_a_cold_start() {
     let mut home = Home::new(usize::MAX);
     home.blocks_to_decide = 30;

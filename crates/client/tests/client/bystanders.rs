@@ -34,6 +34,32 @@ async fn a_slow_shard_holds_up_no_transfer_that_avoids_it() {
     }
 }
 
+/// A home with light payments, at which a payroll to cooperative 1 has just waited for 5 s.
+async fn after_a_slow_payroll() -> Home {
+    let mut home = Home::new(usize::MAX);
+    home.slow_payee = Some((CooperativeId(1), 50));
+    home.submit(home.stage.transfer(&[1; 150]));
+    home.run(52, 1, &[0]).await;
+    home.slow_payee = None;
+    home
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_payroll_that_has_waited_for_another_shard_holds_up_none_that_avoids_it() {
+    let mut home = after_a_slow_payroll().await;
+    let call = home.stage.client.submit(home.stage.transfer(&[0; 150]));
+    home.run(3, 1, &[0]).await;
+    assert!(matches!(call.now_or_never(), Some(Ok(_))));
+}
+
+#[tokio::test(start_paused = true)]
+async fn nor_does_one_such_wait_get_the_next_payroll_to_that_shard_refused() {
+    let mut home = after_a_slow_payroll().await;
+    let call = home.stage.client.submit(home.stage.transfer(&[1; 150]));
+    home.run(45, 1, &[0]).await;
+    assert!(matches!(call.now_or_never(), Some(Ok(_))));
+}
+
 #[tokio::test(start_paused = true)]
 async fn a_cooperative_that_is_moving_holds_up_no_transfer_to_its_neighbours() {
     for (mover, to, neighbour) in [(3, ShardId(1), 0), (4, HOME, 1)] {

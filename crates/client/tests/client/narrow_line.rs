@@ -8,7 +8,6 @@ use std::{
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use tallyport_client::Error;
-use tallyport_known_issue::known_issue;
 use tallyport_protocol::{
     Header, Outcome, ReplicaId, RequestKey, ShardId, SignedRequest, encode,
     wire::{ToClient, ToReplica},
@@ -28,6 +27,9 @@ const BLOCK_ROOM: usize = 300;
 /// Correct replicas that commit everything in the next block, behind one line whose width their links share evenly.
 struct Line {
     stage: Stage,
+    /// The shards' time at the start, and when that was.
+    began: (u64, Instant),
+    height: u64,
     bytes_per_step: isize,
     credit: isize,
     links: BTreeMap<ReplicaId, VecDeque<Vec<u8>>>,
@@ -46,10 +48,14 @@ struct Line {
 impl Line {
     async fn new(bytes_per_s: u64) -> Self {
         let (stage, relay, standby) = gateway(Shards::new(16)).await;
+        let began = (stage.elapsed_ms(), Instant::now());
+        stage.stop_telling_the_time();
         let (credit, links, last_served, waiting, blocks, decided, useful, carried) =
             Default::default();
         Self {
             stage,
+            began,
+            height: 0,
             bytes_per_step: (bytes_per_s * STEP_MS / 1_000) as isize,
             credit,
             links,
@@ -62,6 +68,10 @@ impl Line {
             useful,
             carried,
         }
+    }
+
+    fn now_ms(&self) -> u64 {
+        self.began.0 + self.began.1.elapsed().as_millis() as u64
     }
 
     async fn step(&mut self, number: u64) {
@@ -93,6 +103,12 @@ impl Line {
             ToReplica::Relay(is_on) => set(&mut self.relays, is_on),
             ToReplica::Lookup(keys) => self.answer(replica, keys.into_iter()),
             ToReplica::Frames(_) => self.answer(replica, requests.iter().map(|it| it.request.key)),
+            ToReplica::Ping(serial) => {
+                let now_ms = self.now_ms();
+                let tip = self.stage.shards.clock(replica.shard, self.height, now_ms);
+                let pong = encode(&ToClient::Pong(serial, now_ms, tip));
+                self.links.entry(replica).or_default().push_back(pong);
+            }
             _ => {}
         }
         let new = requests.into_iter().filter(|it| !self.decided.contains_key(&it.request.key));
@@ -114,7 +130,7 @@ impl Line {
     }
 
     fn make_blocks(&mut self, height: u64) {
-        self.stage.set_tip(height);
+        self.height = height;
         let (shards, oldest) = (&self.stage.shards, iter::from_fn(|| self.waiting.pop_first()));
         let requests = BTreeMap::from_iter(oldest.take(BLOCK_ROOM));
         let commits = requests.values().map(|it| shards.decision(it, Outcome::Committed));
@@ -124,8 +140,7 @@ impl Line {
         }
         let blocks = [HOME, ShardId(1)].map(|shard| {
             let mut block = shards.block(shard, height, &commits);
-            let header =
-                Header { time_ms: self.stage.elapsed_ms(), ..block.finality.certified.header };
+            let header = Header { time_ms: self.now_ms(), ..block.finality.certified.header };
             block.finality.certified = shards.certify(header);
             block
         });
@@ -143,7 +158,6 @@ impl Line {
 
 /// The steady load takes about a third of the line, and the burst takes it for some seconds.
 #[tokio::test(start_paused = true)]
-#[known_issue(T83)]
 async fn a_burst_is_over_once_the_line_has_carried_it() {
     let (mut line, mut calls) = (Line::new(600_000).await, FuturesUnordered::new());
     let (mut longest, mut last_refusal) = (Duration::ZERO, 0);

@@ -8,6 +8,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::FutureExt;
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_client::{Client, Config, Credentials, TokioClock};
 use tallyport_net::{Event, Links, MAX_CLIENT_FRAME_BYTES, Peer};
@@ -36,6 +37,8 @@ struct Replicas {
     links: (BTreeSet<ReplicaId>, usize),
     /// It answers the pings that the script does not.
     clock: Option<Clock>,
+    /// How long its answers, and the script's, take.
+    round_trip_ms: u64,
 }
 
 /// Every shard's date and elapsed time, which begin at 0.
@@ -78,7 +81,11 @@ impl Links for Wires {
             .and_then(|it| it(replica, &message))
             .or_else(|| replicas.clock.as_mut()?.answer(replica.shard, &message))
         {
-            self.events.try_send(Event::Frame(to, encode(&answer).into())).unwrap();
+            let (events, frame) = (self.events.clone(), Event::Frame(to, encode(&answer).into()));
+            match replicas.round_trip_ms {
+                0 => events.try_send(frame).unwrap(),
+                ms => drop(tokio::spawn(pass(ms).map(move |()| events.try_send(frame)))),
+            }
         }
         replicas.heard.push((replica, message));
         replicas.links.0.insert(replica);
@@ -165,6 +172,10 @@ impl Stage {
     /// Has a long frame arrive from a replica for so long.
     pub fn trickle(&self, from: ReplicaId, duration: Duration) {
         self.wires.replicas.lock().unwrap().arrivals.insert(from, Instant::now() + duration);
+    }
+
+    pub fn set_round_trip(&self, ms: u64) {
+        self.wires.replicas.lock().unwrap().round_trip_ms = ms;
     }
 
     /// Leaves pings to the test.

@@ -4,7 +4,7 @@
 //! 2. Cancellations have some room of their own. A heavy cooperative's could not all be aborted in time within an equal share.
 //! 3. Then goes whichever would have had the least of the block after its next frame. So a light cooperative
 //!    gets all that it asks for, and the heavy ones share the rest equally. A frame counts here as no more than an equal part of the
-//!    block, and large frames go first in turn. Otherwise small frames could keep a large one out for good.
+//!    block, and large frames go first in turn. Otherwise small frames could keep a large one out for good. Among equals the oldest goes first.
 //! 4. Requests that found no room in a stream stay behind. Each cooperative's first that is too heavy for its reserve claims a
 //!    [turn](Forecast::take_in_turn) there.
 
@@ -31,6 +31,9 @@ const SHARE_PER_MS: u64 = 250;
 const KEPT_FOR_OTHERS: u32 = 10_000;
 /// The weight that a cooperative may have in any block, however soon that follows the last.
 const LEAST_SHARE: u32 = 4 * MAX_LEGS as u32;
+
+/// Requests that are older than this are all equally old, so dating one further back gains nothing.
+const OLD_MS: u64 = 4_000;
 
 /// What a frame's signature costs a leader, and a co-signature every replica, in legs.
 const SIGNATURE_COSTS: [u32; 2] = [4, 16];
@@ -142,15 +145,17 @@ impl<'a> Serving<'a> {
         is_due: fn(&Frame) -> bool,
     ) {
         let equal_part = *room / lines.len() as u32;
+        let old_ms = self.forecast.time_ms().saturating_sub(OLD_MS);
         let rank = |at: usize, line: &mut Line<'a, _>| {
             let &(_, next): &(Via, &Frame) = line.frames.peek().filter(|_| line.cost < share)?;
             let weight = next.weight().div_ceil(weight_per_leg(next));
             let after = line.cost + weight.min(equal_part);
-            is_due(next).then_some(Reverse((after, weight.min(2 * equal_part), at)))
+            let age = first_id(next).map(|id| id.time_ms().max(old_ms));
+            is_due(next).then_some(Reverse((after, weight.min(2 * equal_part), age, at)))
         };
         let ranks = lines.iter_mut().enumerate().filter_map(|(at, line)| rank(at, line));
         let mut ranks = BinaryHeap::from_iter(ranks);
-        while let Some(Reverse((_, _, at))) = ranks.pop() {
+        while let Some(Reverse((.., at))) = ranks.pop() {
             let most = *room;
             if self.serve(&mut lines[at], room, most) {
                 ranks.extend(rank(at, &mut lines[at]));

@@ -73,6 +73,12 @@ impl Service {
         }
     }
 
+    /// Lets each of a client's waiting questions have one more answer. It asks its next relay for the rest, and would get two of each.
+    pub fn end_sequels(&mut self, client: ClientId) {
+        let waiting = self.sessions.get_mut(&client).map(|it| &mut it.readers.waiting);
+        waiting.into_iter().flatten().for_each(|(_, request, _)| request.sequels = 0);
+    }
+
     /// Takes a question for a trail that the client may read. Even the entries in memory are proved off the loop.
     pub fn on_trail(
         &self,

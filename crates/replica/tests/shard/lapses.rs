@@ -4,8 +4,8 @@ use std::{sync::Arc, time::Duration};
 
 use tallyport_archive::MemoryStore;
 use tallyport_protocol::{
-    CooperativeId, Frame, SignedRequest,
-    wire::{Hindrance, ToReplica},
+    CooperativeId, Frame, REPLICAS, SignedRequest,
+    wire::{EntriesRequest, Hindrance, ToReplica},
 };
 use tallyport_replica::Limits;
 use tokio::time::sleep;
@@ -112,4 +112,35 @@ async fn a_queue_of_the_default_size_is_reported_full_once_it_is_and_no_sooner()
         let held_back = shard.status(0).await.held_back;
         assert_eq!(held_back.contains(&(CooperativeId(0), Hindrance::QueueFull)), is_full);
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn cancellations_of_what_is_decided_draw_few_copies() {
+    let mut shard = Shard::new(0).await;
+    let sent = [(); 200].map(|()| shard.transfer(shard.wires.true_date_ms(), 1));
+    shard.submit(sent.clone());
+    sleep(MS * 1_000).await;
+    shard.wires.state().decisions.clear();
+    let cancellations = sent.map(|it| SignedRequest::from(it.request.cancellation()));
+    shard.ask_all(&ToReplica::Withdrawals(shard.wires.frames(cancellations)));
+    sleep(MS * 100).await;
+    assert_eq!(shard.wires.state().decisions.len(), 32 * REPLICAS);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_former_relay_stops_sending_entries_unasked() {
+    let mut shard = Shard::new(0).await;
+    let series = CooperativeId(0).into();
+    let request = EntriesRequest { series, after: 0, until: u64::MAX, wait: true, sequels: 100 };
+    shard.pay().await;
+    shard.ask_all(&ToReplica::Entries(0, request));
+    let mut counts = Vec::new();
+    for is_relay in [true, false, false] {
+        sleep(MS * 10).await;
+        shard.ask_all(&ToReplica::Relay(is_relay));
+        shard.wires.state().excerpted.clear();
+        shard.pay().await;
+        counts.push(shard.wires.state().excerpted.len().min(1));
+    }
+    assert_eq!(counts, [1, 1, 0]);
 }

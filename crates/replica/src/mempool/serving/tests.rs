@@ -305,3 +305,13 @@ fn cancellations_take_a_third_of_the_room_of_their_requests_and_have_room_of_the
     let (cancelled, others) = (shares.remove(&NEIGHBOUR).unwrap(), shares.values().sum::<u32>());
     assert!((8_000..10_000).contains(&cancelled) && others >= 5_500, "{cancelled}, {others}");
 }
+
+#[test]
+fn among_equal_payrolls_the_oldest_go_first_but_for_the_one_whose_turn_it_is() {
+    let mut bench = Bench::new();
+    for payer in CARTEL.into_iter().rev() {
+        bench.queue(payer, 1, &[payer], 999);
+        bench.date_ms += 60;
+    }
+    assert_eq!(Vec::from_iter(bench.shares(0, 3_600).into_keys()), [0, 21, 24]);
+}
