@@ -53,7 +53,7 @@ If those syncs hung, the neighbour was not ready, and its healthy folder was no 
 
 **The third fix.** Each folder is a keeper of its own (`Config::own_keepers`), with its own write under way and its own fault. A cooperative's handle waits only for that one.
 A folder still holds all that its cooperative was told, and one whose cooperative is told nothing is not synced. A pool's thread still sleeps once for the syncs that began together, and for a slow one only once, for less than a block.
-The saving in CPU was not measured.
+With one folder's syncs slowed by 3 s and its cooperative paying, a neighbour's twelve payments took 10 to 20 ms each. The saving in CPU was not measured.
 
 **Tests.** `mounts::each_folder_of_a_provider_has_its_last_payments_header_after_a_power_cut`, which needs root, `a_cooperatives_answer_waits_for_its_own_disk_and_for_no_other`, and `each_folder_of_a_pool_has_its_last_write`.
 The first used to ask all four folders for one cooperative's payment. Now each cooperative pays, and its folder must have that block. The last used to assert that a power cut leaves folders behind. It now asserts that it leaves none, and that a start gives an empty folder the pool's height.

@@ -27,4 +27,7 @@ The payee's state keeps no record of a reservation. But its history does: it get
 **Its cost.** A prune that lacks a payer's state reads and proves the segments with notices that it is about to delete, and later ones until it has seen those reservations end. It refuses if one of them is corrupt. A prune that has every shard's state reads none.
 If a cooperative moved away while its reservation was open, the end is in another shard's history. Its former shard then keeps its history from there on, until it is pruned together with the payer's shard.
 
+**In the middle of a move.** An independent test, by a language model, noticed by reading that a state vouched for every resident of its shard. But a destination has only a copy until the handover, and the copy may lack the last reservations.
+If the handover was over a day late, a prune from that state could take such a reservation for ended. A state now vouches only for the cooperatives that it serves, which can only make a prune keep more. No run has shown this case, and it has no test, because the tests' archives cannot yet hold a move.
+
 **Tests.** `archive::reserved`: one shard, the payee's shard alone, an old state of the payer's, and an end that lets the prune go on.

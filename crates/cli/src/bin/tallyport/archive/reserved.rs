@@ -32,7 +32,9 @@ impl Payers {
         self.oldest_ms = self.oldest_ms.into_iter().chain(ledger.oldest_reservation_ms()).min();
         let header = ledger.header();
         let residents = ledger.network().residents(header.shard);
-        self.known_ms.extend(residents.iter().map(|&id| (id, header.time_ms)));
+        // One that has moved in has no count until its handover has come, which brings its last reservations.
+        let served = residents.iter().filter(|&&id| ledger.entry_count(id).is_some());
+        self.known_ms.extend(served.map(|&id| (id, header.time_ms)));
     }
 
     /// Whether history of this date is older than every reservation that they show open.
