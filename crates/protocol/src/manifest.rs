@@ -210,13 +210,14 @@ pub struct Timing {
     #[serde(default, skip_serializing_if = "is_default")]
     pub read_ahead_ms: u32,
     /// Whether, between sites, each new frame also goes at once to the second proposer, and each new slice from a second sender.
-    /// In the simulator of rented machines that takes 5% off p99, for 10% more packets. It is off because real machines have not
-    /// shown that gain. Turn it on where cores and lines are spare, and yet processes stall. See `journal/decisions/the-tail-between-sites.md`.
+    /// That takes 9% off p99 in the simulator of rented machines. It is off because real ones showed no clear gain, for a tenth more of
+    /// the replicas' CPU and up to 60% more bytes between sites. Turn it on where cores and lines are spare, and yet processes stall
+    /// for a fifth of the time. See `journal/decisions/the-tail-between-sites.md`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub two_paths: bool,
-    /// Whether a client always has two relays. In the simulator of rented machines that takes 3% off p99, for 8% more packets, and
-    /// a client gets every proof twice. It is off because real machines have not shown that gain. Turn it on where gateways have
-    /// cores to spare, and replicas stall. See `journal/decisions/the-tail-between-sites.md`.
+    /// Whether a client always has two relays, and so gets every proof twice. In that simulator it takes 1 to 2% off p99. It is off
+    /// because one real run was slower with it, for a tenth more CPU. Turn it on only beside [`Self::two_paths`], where gateways have
+    /// cores to spare and their relays stall. See `journal/decisions/the-tail-between-sites.md`.
     #[serde(default, skip_serializing_if = "is_default")]
     pub two_relays: bool,
 }

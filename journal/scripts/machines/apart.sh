@@ -32,7 +32,7 @@ watching=$!
 
 if is_in "$REPLICA_HOSTS"; then
     wait $watching
-    grep -ahv '"timeline"}' supervisor.log "$HOST"/logs/*-*.log | tail -n 1500 >"$RESULTS/$name-replicas.log"
+    grep -ahv '"timeline"}' supervisor.log "$HOST"/logs/*-*.log | tail -n 300 >"$RESULTS/$name-replicas.log"
     [[ -z $TIMELINE ]] || tar czf "$SHELF/logs.tgz" "$HOST"/logs/*-*.log
     touch "$SHELF/ended"
     exit
@@ -48,7 +48,7 @@ elif [[ $HOST != "$JUDGE" ]]; then
         [[ $half == gateways ]] || awaited+=($!)
     done
     wait "${awaited[@]}"
-    [[ $half == callers ]] || cat gateways-of-*/*.log | tail -n 1500 >"$RESULTS/$name-gateways.log"
+    [[ $half == callers ]] || grep -ahv '"INFO"' gateways-of-*/*.log | tail -n 300 >"$RESULTS/$name-gateways.log"
     grep -ai error "$RESULTS/$name-$half"-*.log >ended
     put ended
     exit
