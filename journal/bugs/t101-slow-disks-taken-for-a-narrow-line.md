@@ -10,6 +10,6 @@
 
 **Fix.** Format 4 does not use that rule: [its ledger compares each round with the shortest](../decisions/a-copy-goes-in-rounds.md). In format 3 the rule now counts final blocks. That was not run with real processes.
 
-**Cost.** That move now fails no payment, and the longest waits 1.7 s, against 4.3 s under 0.3.0. But it takes 107 s, against 29 s.
+**Cost.** That move now fails no payment, and the longest waits 2.7 s, against 4.3 s under 0.3.0. But it takes 43 s, against 29 s.
 
 **Test.** `slow_blocks_are_not_taken_for_a_narrow_line`, and `rounds_are_large_although_three_in_four_wait_for_a_dead_leader`.

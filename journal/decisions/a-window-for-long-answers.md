@@ -4,7 +4,7 @@
 
 **Decision.** The links say how much has come of a frame that is not whole. [One window](../../crates/net/src/window.rs) uses that to decide whether another replica may be asked. No message has changed.
 
-**Status.** In use for blocks, snapshots, history and the client's long reads. A move's copy is [only partly mended](../bugs/t81-a-copy-crowds-a-narrow-line.md), and some paths are [not converted](#what-is-left).
+**Status.** In use for blocks, snapshots, history and the client's long reads. From format 4 on, a move's copy [goes in rounds](a-copy-goes-in-rounds.md) instead. Some paths are [not converted](#what-is-left).
 
 ## The problem
 
@@ -13,7 +13,7 @@ Twelve places repeated a question by a timer of their own. On a line with a widt
 ## The simulator
 
 `--ground narrow` gives each machine 10 Mbit/s each way. Replicas with one index share a machine, and busy links get equal shares. Half of the liars trickle every frame of 4 KiB or more. Other grounds are as they were.
-With `--amendments --moves`, 5 of the first 24 seeds failed on the old code. Seeds 8 and 12 were real, and still fail as T81. Seeds 3, 10 and 22 failed in the final audit, whose roll call asks every replica for everything four times a second. Its links now have no width, and 3 and 10 then passed on the new code.
+With `--amendments --moves`, 5 of the first 24 seeds failed on the old code. Seeds 8 and 12 were real, and were T81. Seeds 3, 10 and 22 failed in the final audit, whose roll call asks every replica for everything four times a second. Its links now have no width, and 3 and 10 then passed on the new code.
 Most seeds have answers of a few kB, so they show little. The model has no packet loss, which real lines add when they are full.
 
 ## The design
@@ -57,9 +57,15 @@ We had guessed that twice the slice would halve the time. But a leader needs 250
 
 ## What is left
 
-- **A copy** needs smaller batches on lines under 50 Mbit/s, or a stream of its own that transfers do not wait in. First finish the patch that shortens its backlog.
-- **Streams without a copy** still repeat all that is unacknowledged, so lasting payrolls may jam a line. No sender looks at its own queue.
-- **Not converted:** `upgrade/download.rs`, `relay/proofs/source.rs`, `WantBlock`, and the client's trails, lists and lookups. The pools of one gateway each have places of their own.
-- **Snapshots** come three times over. The tries could race for one chunk, and only the likeliest go on. Their budgets and the history's patience remain as timers, which now stand still or stretch while bytes arrive.
-- **A refill** does not yield to its own replica's votes. A rest after each slow answer is the next thing to try.
-- **Not measured:** 100 and 1,000 Mbit/s for most paths, the p99 of payments meanwhile, a sweep of 1,000 seeds, and a network that mixes old and new replicas on narrow lines.
+[A later round of measurements](../runs/bulk-paths-on-narrow-lines.md) found and mended more in [refills](../bugs/t85-a-refill-got-nothing.md), [streams](../bugs/t100-payrolls-jam-a-narrow-line.md) and [catching up](../bugs/t102-catching-up-fetched-copies.md). Trails now take a place like other long reads. The upgrade from format 1 no longer asks again for a part that is arriving, which has no test.
+
+These keep their own timers:
+
+| Path | Why |
+|---|---|
+| Relayed proofs | They were at most 1.2 MB in 5 s of the jams that were measured, where slices were up to 31 MB. At most two more sources are asked every 2 s |
+| `WantBlock` | Its first question goes to all six peers, and its answers were up to 2.7 MB in 5 s of those jams. Waiting for whatever is arriving would let a leader that withholds its block, and trickles, cost the next leaders their turns |
+| The client's lists and lookups of requests | Three replicas are asked within a second, and then one every 2 s. The client's core cannot see what is arriving. A lookup of many payrolls could crowd a narrow line, which was not tried |
+
+- The budgets of snapshots and the history's patience remain as timers, which stand still or stretch while bytes arrive. The pools of one gateway each have places of their own.
+- **Not measured:** lines that are half full at 100 and 1,000 Mbit/s, a sweep of 1,000 seeds, and a network that mixes old and new replicas on narrow lines.

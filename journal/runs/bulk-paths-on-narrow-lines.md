@@ -8,6 +8,12 @@ That load is lighter than the aim's, which is half of the line. Three cores cann
 
 | Path | Mbit/s | Useful MB | Carried, times that | Took, s | The width allows, s | Others that failed | Their usual p99, s | Their p99, s |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|
+| Missed blocks | 10 | 4.4 | **1.67** | 7.6 | 4.0 | 0 | 0.2 | 0.3 |
+| | 100 | 4.4 | 1.49 | **2.0** | 0.4 | 0 | 0.2 | 0.2 |
+| | 1,000 | 4.4 | **1.59** | **1.5** | 0.04 | 0 | 0.2 | 0.2 |
+| Move | 10 | 19.6 | **1.84** | **18.1** | 2.6 | 0 | 0.2 | **0.5** |
+| | 100 | 19.6 | **1.55** | **6.8** | 0.2 | 0 | 0.2 | **0.5** |
+| | 1,000 | 19.6 | 0.91 | **2.7** | 0.02 | 0 | 0.2 | 0.2 |
 | Snapshot | 10 | 26.5 | **2.09** | 53.8 | 24.6 | 0 | 0.2 | 0.3 |
 | | 100 | 26.7 | **1.53** | 4.9 | 2.2 | 0 | 0.2 | 0.3 |
 | | 1,000 | 26.7 | 1.02 | **2.0** | 0.2 | 0 | 0.2 | 0.3 |
@@ -18,4 +24,27 @@ That load is lighter than the aim's, which is half of the line. Three cores cann
 | | 100 | 16.5 | 1.42 | 2.7 | 1.3 | 0 | 0.1 | 0.1 |
 | | 1,000 | 16.9 | 1.33 | **1.5** | 0.1 | 0 | 0.1 | 0.1 |
 
-Bold figures miss the aim.
+Bold figures miss the aim. **No payment failed on any path, but only the audit meets the aim for bytes at every width.**
+
+A refill was measured only on 10 Mbit/s, [with its finder's script](../bugs/t85-a-refill-got-nothing.md). It sent 18 MB for segments of 19 MB, and took under 44 s where the spare width allows 26. Payrolls are in [T100](../bugs/t100-payrolls-jam-a-narrow-line.md).
+
+## What is useful
+
+| Path | Its useful bytes |
+|---|---|
+| Missed blocks | 91 for each of 48,000 transfers. Two replicas of one machine have missed them |
+| Move | 28 for each of 100,000 accounts, at each of seven replicas. It carried less on 1,000 Mbit/s, so that is about a tenth too high |
+| Snapshot and audit | What an audit receives on an unlimited line. The audit's own row therefore shows only that narrowing adds nothing |
+| Statement | What the same call to a new gateway receives on an unlimited line, with nobody paying |
+
+## Why the bold ones miss
+
+- **On wide lines the time is not the line's.** It is a process's start, its execution, a move's two amendments, and the 3 s in which a copy reaches its pace.
+- **A move cannot use the spare width of seven lines.** One leader at a time sends each byte to six peers, which allows no less than 15.7 s on 10 Mbit/s. Its extra bytes are slices, and the votes and blocks that late views make replicas repeat.
+- **A move delays others by design,** since [its rounds grow until they are a block or two late](../decisions/a-copy-goes-in-rounds.md).
+- **A snapshot's row** also has the blocks that were fetched beside it and after it, 17 MB on 10 Mbit/s, and the first chunks of two more tries. Its own chunks came 1.4 times.
+- **Missed blocks** are asked of about five peers at the start, and the blocks that were made during the outage by the other payments are not counted as useful.
+
+## The simulator
+
+With `--ground narrow --amendments --moves`, 57 of the 60 seeds from 1000 passed before these changes, and all 60 with rounds.
