@@ -62,6 +62,10 @@ const LAST_BACKUP: Duration = Duration::from_secs(2);
 /// segment at once, just as the next block is due. Any less, and a full machine would starve lookups.
 const HISTORY_NICENESS: i32 = 5;
 
+/// How long a thread that waits for disks and stores outlives its last task. The allocator keeps some megabytes for each
+/// thread, and a pool's threads take tasks in turn. So with the usual 10 s all that one burst has started would stay for good.
+const IDLE_THREAD: Duration = Duration::from_millis(300);
+
 /// `replica.toml`. Its paths are relative to the replica's folder.
 #[derive(Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -340,6 +344,7 @@ async fn first_of([mut one, mut other]: [Signal; 2]) {
 /// the loop has the process's first thread to itself, and hands nothing between cores.
 fn errands() -> std::io::Result<tokio::runtime::Runtime> {
     let mut builder = tokio::runtime::Builder::new_multi_thread();
+    builder.thread_keep_alive(IDLE_THREAD);
     builder.worker_threads(1).max_blocking_threads(8).thread_name("errands").enable_all().build()
 }
 
@@ -351,6 +356,7 @@ fn background() -> std::io::Result<tokio::runtime::Runtime> {
         let own = getpriority_process(Some(getpid())).unwrap_or(0);
         _ = setpriority_process(None, own + HISTORY_NICENESS);
     });
+    builder.thread_keep_alive(IDLE_THREAD);
     builder.worker_threads(1).max_blocking_threads(64).thread_name("history").enable_all().build()
 }
 
@@ -361,4 +367,30 @@ fn load<T, E: Display>(file: &Path, parse: impl FnOnce(&str) -> Result<T, E>) ->
 
 fn bad_file(file: &Path, problem: impl Display) -> Error {
     Error::File { file: file.to_owned(), problem: problem.to_string() }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{
+        cell::OnceCell,
+        sync::{Arc, Barrier},
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_trickle_of_tasks_does_not_keep_the_threads_of_a_burst() {
+        thread_local!(static TOKEN: OnceCell<Arc<Barrier>> = const { OnceCell::new() });
+        let (runtime, burst) = (background().unwrap(), Arc::new(Barrier::new(17)));
+        for burst in std::iter::repeat_n(burst.clone(), 16) {
+            runtime.spawn_blocking(move || TOKEN.with(|it| _ = it.get_or_init(|| burst).wait()));
+        }
+        burst.wait();
+        let have_ended = (0..300).any(|_| {
+            runtime.spawn_blocking(|| ());
+            std::thread::park_timeout(Duration::from_millis(100));
+            Arc::strong_count(&burst) < 8
+        });
+        assert!(have_ended, "{} threads are left", Arc::strong_count(&burst) - 1);
+    }
 }
