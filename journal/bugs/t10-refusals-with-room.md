@@ -64,3 +64,6 @@ A leader that has restarted gave up its present view at once, and its peers foll
 **Open.** Seed 103053 of `nor_do_they_among_distant_sites`. One shard lacks a quorum for 9 s while its replicas run, and loses view after view, so its wait grows to 2.25 s.
 Just after its first block its two liars lead, and take 3 s. Most leaders are still absent then, so they are not blamed, and take 1.5 s more a rotation later.
 The wait cannot fall after two won views, since both may be the liars', who could then stop a slow shard for good. Left to try: not to count the turns that an outage has cost when deciding whom to blame.
+
+**Narrowed.** The turns that an outage has cost no longer excuse a liar: see [the ten seconds after an outage](../decisions/the-ten-seconds-after-an-outage.md). Seed 103053 now takes 9.2 s, and none of the 24 seeds from 103050 is late, so the marked test passes.
+It stays marked, because no sum bounds that wait.

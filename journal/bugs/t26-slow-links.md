@@ -65,3 +65,5 @@ Each cell is the longest wait, in seconds, of `tallyport-lab sim --seed 710000 -
 The scenario in which a late vote has the slack to come back now has its peers' agreement come at once, since a late agreement is the new rule's case.
 
 An independent test, by a language model, read both rules and found nothing. Its runs for [H19](h19-three-fast-clocks.md) had liars beside dead replicas, but no slow links.
+
+**Since then.** The [quicker recoveries](../decisions/the-ten-seconds-after-an-outage.md) tried shares that grow only in lost views, and needs that double later. With both, cases 2 to 4 took 10.25, 24.5 and 13.25 s, so neither helps here.

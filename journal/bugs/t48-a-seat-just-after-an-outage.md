@@ -39,3 +39,12 @@ The last two rows also had small changes that were not kept. T10 has a sweep of 
 Two transfers that were sent well in time then miss the 10 s. The test of the three first seeds stays marked too, though they pass.
 
 **Cost.** After a start, an amendment may wait up to 1.5 s longer.
+
+## A second cause, and a third
+
+Seed 4 of the marked test showed a correct leader's view lost, because news of another shard's new term reached the followers just before a block with that shard's slice. That is fixed, with the other losses in [the ten seconds after an outage](../decisions/the-ten-seconds-after-an-outage.md).
+It was the third lost view in a row there, so the wait grew and neither liar was benched.
+
+The marked test still fails, in seeds 1 and 4. Most of that is transfers that the client refuses while its window holds the outage's load, which is [T67](t67-a-window-is-slow-to-grow.md).
+One transfer of seed 4 is late. Its last shard applies it 8.0 s after the power is back, but another of its shards begins a term 0.1 s after its own block, and the client gets no receipt for 2 s more.
+Why was not traced. The likely cause is that a proof under the old term's keys is no longer taken, and the client asks again only after a dial's time.

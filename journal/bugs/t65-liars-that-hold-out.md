@@ -17,3 +17,6 @@ All 24 seeds passed with no bench, and with one that needs a quorum, at an inter
 Of the 64 seeds from 590300, five failed at 61b9ab97, and three with [shorter timeouts between sites](../decisions/shorter-timeouts-between-sites.md): 590306, 590316 and 590327. That too may be chance.
 
 **Tests.** `distant_colluders_that_hold_out_delay_no_transfer_past_ten_seconds`, and for the fix `a_leader_whose_block_came_in_time_and_found_no_quorum_keeps_its_next_turns`.
+
+**Narrowed.** Seed 590306 and five others were traced, and their losses are fixed by [the ten seconds after an outage](../decisions/the-ten-seconds-after-an-outage.md). None of the 64 seeds from 590300 was then late, but the longest wait was 9.3 s,
+and that entry shows how two liars in each shard could still take a transfer beyond 10 s. So the bug stays open, though no seed is known to show it, and its marked test passes.

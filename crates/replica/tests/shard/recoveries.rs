@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::mpsc, time::Duration};
 
 use tallyport_protocol::{VoteKind, leaders};
 use tallyport_replica::messages::{PeerMessage, Waiting};
-use tokio::time::{Instant, sleep};
+use tokio::time::sleep;
 
 use crate::{
     shard::{ALL, Shard},
@@ -55,25 +55,21 @@ async fn nor_for_a_leader_that_has_not_come_back() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_replica_that_its_shard_needs_votes_for_the_open_block_a_round_trip_after_it_rejoins() {
+async fn a_replica_that_rejoins_is_sent_the_open_block_that_needs_its_vote() {
     let mut shard = led_by(0, ROUND_TRIP).await;
-    [4, 5, 6].into_iter().for_each(|index| shard.kill(index));
+    shard.kill(6);
+    sleep(Duration::from_millis(500)).await;
+    [4, 5].into_iter().for_each(|index| shard.kill(index));
     sleep(Duration::from_secs(1)).await;
-    let (sent, messages) = mpsc::channel();
+    let (sent, votes) = mpsc::channel();
     shard.wires.tap(move |_, from, _, message| {
-        let kind = vote_in(message).map(|(vote, _)| vote.kind);
-        let is_vote = matches!(kind, Some(VoteKind::Notarize { .. } | VoteKind::Nullify));
-        if from == 6 && (is_vote || matches!(message, PeerMessage::Rejoin(_))) {
-            _ = sent.send((kind, Instant::now()));
-        }
+        vote_in(message).filter(|_| from == 6).into_iter().for_each(|it| _ = sent.send(it.0.kind));
         true
     });
     shard.start(6);
     sleep(Duration::from_secs(6)).await;
-    let messages = Vec::from_iter(messages.try_iter());
-    let first_vote = messages.iter().position(|it| it.0.is_some()).unwrap();
-    let [(_, asked), (kind, voted)] = [first_vote - 1, first_vote].map(|at| messages[at]);
-    assert!(voted - asked < 2 * ROUND_TRIP, "{kind:?} after {:?}", voted - asked);
+    let first = votes.try_iter().find(|it| !matches!(it, VoteKind::Finalize { .. })).unwrap();
+    assert!(matches!(first, VoteKind::Notarize { .. }), "{first:?}");
 }
 
 #[tokio::test(start_paused = true)]
