@@ -39,6 +39,20 @@ pub struct CoreTimes {
     pub waited: Duration,
 }
 
+impl CoreTimes {
+    /// The kernel's figures. Whatever runs in the simulator asks its [`Clock`] instead.
+    pub fn of_this_thread() -> Option<Self> {
+        thread_local! {
+            static STATISTICS: Option<File> = File::open("/proc/thread-self/schedstat").ok();
+        }
+        let mut line = [0; 64];
+        let length = STATISTICS.with(|file| file.as_ref()?.read_at(&mut line, 0).ok())?;
+        let figures = str::from_utf8(&line[..length]).ok()?.split(' ');
+        let mut times = figures.map_while(|it| it.parse().ok()).map(Duration::from_nanos);
+        Some(Self { ran: times.next()?, waited: times.next()? })
+    }
+}
+
 /// The system's time since the Unix epoch. Whatever runs in the simulator asks its [`Clock`] instead.
 pub fn unix_ms() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_millis() as u64
@@ -70,14 +84,7 @@ impl Clock for TokioClock {
     }
 
     fn core_times(&self) -> Option<CoreTimes> {
-        thread_local! {
-            static STATISTICS: Option<File> = File::open("/proc/thread-self/schedstat").ok();
-        }
-        let mut line = [0; 64];
-        let length = STATISTICS.with(|file| file.as_ref()?.read_at(&mut line, 0).ok())?;
-        let figures = str::from_utf8(&line[..length]).ok()?.split(' ');
-        let mut times = figures.map_while(|it| it.parse().ok()).map(Duration::from_nanos);
-        Some(CoreTimes { ran: times.next()?, waited: times.next()? })
+        CoreTimes::of_this_thread()
     }
 }
 

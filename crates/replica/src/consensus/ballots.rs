@@ -72,7 +72,6 @@ pub(super) struct Ballots {
 struct Entrusted {
     stage: Stage,
     message: PeerMessage,
-    sent: Duration,
     deadline: Duration,
 }
 
@@ -92,9 +91,8 @@ impl Ballots {
     }
 
     fn entrust(&mut self, cx: &Context<'_>, stage: Stage, message: PeerMessage) {
-        let sent = cx.host.clock.elapsed();
-        let deadline = sent + cx.pacemaker.pace().collection_time();
-        self.entrusted.push(Entrusted { stage, message, sent, deadline });
+        let deadline = cx.host.clock.elapsed() + cx.pacemaker.pace().collection_time();
+        self.entrusted.push(Entrusted { stage, message, deadline });
     }
 
     fn hold(&mut self, stage: Stage, certificate: PeerMessage) {
@@ -227,12 +225,7 @@ impl Consensus {
     ) {
         let message = PeerMessage::Engine(Channel::Certificates, bytes);
         let leader = leaders::leader(cx.host.me.shard, view);
-        let entrusted = &mut self.ballots.entrusted;
-        let own = entrusted.iter().find(|vote| vote.stage == (view, phase));
-        if let Some(vote) = own.filter(|_| phase == Phase::Finalize) {
-            cx.pacemaker.vote_came_back(leader, cx.host.clock.elapsed() - vote.sent);
-        }
-        entrusted.retain(|vote| match phase {
+        self.ballots.entrusted.retain(|vote| match phase {
             Phase::Notarize => vote.stage != (view, phase),
             Phase::Nullify => vote.stage.0 != view,
             Phase::Finalize => vote.stage.0 > view,
@@ -255,10 +248,7 @@ impl Consensus {
     /// Goes round leaders that are late with a certificate. Returns when to look again.
     pub fn chase_certificates(&mut self, cx: &mut Context<'_>, now: Duration) -> Option<Duration> {
         let late = self.ballots.entrusted.extract_if(.., |vote| vote.deadline <= now);
-        for Entrusted { stage: (view, phase), message, sent, .. } in Vec::from_iter(late) {
-            if phase == Phase::Finalize {
-                cx.pacemaker.vote_came_back(leaders::leader(cx.host.me.shard, view), now - sent);
-            }
+        for Entrusted { stage: (view, _), message, .. } in Vec::from_iter(late) {
             tracing::debug!(view, "the leader is late with a certificate");
             self.ballots.let_down = self.ballots.let_down.max(view);
             self.tell_everyone(cx, &message);

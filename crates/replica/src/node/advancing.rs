@@ -271,6 +271,8 @@ impl Node {
         self.storage.history().follow(chain.ledger().catalog());
         chain.certified().iter().for_each(|tip| consensus.watch_certificate(host, tip));
         if consensus.is_voting() {
+            let has_work = chain.newest_before(chain.tip().view + 1).has_work;
+            self.pacemaker.read_pressure(has_work, &*host.clock);
             self.relay.owe_slices(self.pacemaker.pace(), host.clock.elapsed());
             self.send_slices();
         }

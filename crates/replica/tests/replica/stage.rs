@@ -1,13 +1,13 @@
 //! A replica on a disk in memory, and the other end of all its links.
 
-use std::{sync::Arc, time::Duration};
+use std::{cell::Cell, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use futures::{FutureExt, future::BoxFuture};
 use rand::{SeedableRng, rngs::StdRng};
 use tallyport_archive::MemoryStore;
 use tallyport_ledger::Ledger;
-use tallyport_net::{ClientId, Clock, Event, Links, Peer, Rights, TokioClock};
+use tallyport_net::{ClientId, Clock, CoreTimes, Event, Links, Peer, Rights, TokioClock};
 use tallyport_protocol::{
     Amount, Certificate, Certified, Frame, Header, Keyring, Manifest, Network, Opening, QUORUM,
     REPLICAS, ReplicaId, Rules, ShardId, SignedRequest, TagKeys, Timing, decode, encode,
@@ -28,6 +28,11 @@ const AUDITOR: ClientId = ClientId(0);
 /// The date on which every test begins.
 pub const START_MS: u64 = 1_800_000_000_000;
 
+thread_local! {
+    /// What the replica is told of its thread, which is the test's.
+    pub static CORE_TIMES: Cell<CoreTimes> = Cell::default();
+}
+
 /// A clock whose date too stands still and leaps with tokio's time.
 #[derive(Clone, Copy, Default)]
 pub struct StageClock {
@@ -45,6 +50,10 @@ impl Clock for StageClock {
 
     fn sleep_until(&self, elapsed: Duration) -> BoxFuture<'static, ()> {
         self.time.sleep_until(elapsed)
+    }
+
+    fn core_times(&self) -> Option<CoreTimes> {
+        Some(CORE_TIMES.get())
     }
 }
 

@@ -21,7 +21,11 @@ use rustix::{
     process::{Resource, getrlimit},
 };
 
-use super::{Disk, Io, SECTOR_BYTES, aligned_buffer, stalls::Stalls, zeros::Filled};
+use super::{
+    Disk, Io, SECTOR_BYTES, aligned_buffer,
+    stalls::{Stalls, Stopwatch},
+    zeros::Filled,
+};
 use crate::StoreError;
 
 /// Ends the name of a file that [`Disk::replace`] has not finished.
@@ -131,14 +135,15 @@ impl Folder {
             return self.write_sectors(path, offset, &aligned);
         }
         let (file, zeros) = self.open_for_sectors(path, offset..offset + bytes.len() as u64)?;
-        let (end, start) = (offset + (bytes.len() + zeros.len()) as u64, Instant::now());
+        let (end, stopwatch) = (offset + (bytes.len() + zeros.len()) as u64, Stopwatch::start());
         write_all_at(&file, &mut [bytes, zeros].map(IoSlice::new), offset).map_err(|error| {
             // The kernel shortens a direct write to fit the size limit, then calls it misaligned.
             let limit = getrlimit(Resource::Fsize).current.unwrap_or(u64::MAX);
             if end > limit { Errno::FBIG.into() } else { error }
         })?;
         file.sync_data()?;
-        self.stalls.lock().note(start, Instant::now());
+        let took = stopwatch.read();
+        self.stalls.lock().note(took, Instant::now());
         Ok(())
     }
 

@@ -4,7 +4,7 @@
 mod file;
 #[cfg(feature = "memory")]
 mod memory;
-#[cfg_attr(test, expect(clippy::disallowed_methods, reason = "its tests need some instant"))]
+#[expect(clippy::disallowed_methods, reason = "it times the real disk")]
 mod stalls;
 mod zeros;
 

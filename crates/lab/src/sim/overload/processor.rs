@@ -12,7 +12,7 @@ use std::{future::poll_fn, pin::pin, sync::Arc, task::ready, time::Duration};
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::Mutex;
-use tallyport_net::Clock;
+use tallyport_net::{Clock, CoreTimes};
 
 use crate::sim::time::Time;
 
@@ -43,7 +43,7 @@ struct State {
 #[derive(Default)]
 struct Debt {
     paid_at: Duration,
-    worked: Duration,
+    times: CoreTimes,
 }
 
 impl Machine {
@@ -82,7 +82,8 @@ impl Processor {
 
     /// All the time that it has spent on work, or waiting for a core.
     pub fn worked_for(&self) -> Duration {
-        self.state.lock().debts[self.index].worked
+        let CoreTimes { ran, waited } = self.state.lock().debts[self.index].times;
+        ran + waited
     }
 
     pub fn handle_frame(&self, bytes: usize) {
@@ -117,10 +118,11 @@ impl Processor {
         let wait = if wakes { TIME_SLICE.mul_f64(crowding - 1.0) } else { Duration::ZERO };
         let work = Duration::from_secs_f64(legs / *legs_per_s);
         *idle_at = now.max(*idle_at) + work.div_f64(*cores);
-        let Debt { paid_at, worked } = &mut debts[self.index];
+        let Debt { paid_at, times } = &mut debts[self.index];
         let start = now.max(*paid_at);
         let took = (wait + work.mul_f64(crowding)).min(idle_at.saturating_sub(start)).max(work);
-        (*paid_at, *worked) = (start + took, *worked + took);
+        *paid_at = start + took;
+        *times = CoreTimes { ran: times.ran + work, waited: times.waited + (took - work) };
     }
 }
 
@@ -139,5 +141,9 @@ impl Clock for Processor {
 
     fn worked(&self, legs: u32, signatures: usize) {
         self.spend(f64::from(legs) + signatures as f64 * SIGNATURE_LEGS);
+    }
+
+    fn core_times(&self) -> Option<CoreTimes> {
+        Some(self.state.lock().debts[self.index].times)
     }
 }
