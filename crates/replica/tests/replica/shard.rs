@@ -39,6 +39,8 @@ impl Shard {
         let header = shard.ledger.header().clone();
         let certificate = shard.stage.certify(header.clone()).certificate;
         let block = Arc::new(Block { header, inputs });
+        // A peer that has not answered the nonce is taken for gone.
+        (1..REPLICAS as u8).for_each(|peer| shard.stage.say(peer, &PeerMessage::Tip(1)));
         shard.stage.say(1, &PeerMessage::Chain(vec![(block, Some(certificate))]));
         shard
     }
