@@ -6,7 +6,7 @@
 little with each block. Leaders tell each other the interval that they want, and go by the median. Fewer and larger blocks cost
 less CPU.
 
-**Status.** In force. The surges that are left open at the end were handled by
+**Status.** The median is in force, and the evidence is now [the wait for a core](pacing-by-the-wait-for-a-core.md). The surges that are left open at the end were handled by
 [a queue in the client](a-queue-in-the-client.md), and now by [queues that may drop](a-queue-for-each-cooperative.md).
 
 **Key numbers.** At 50,000 transfers a second on 17 cores, failures fell from 2.8 and 2.4% to 0.02 and 0.5%, in two runs each.
