@@ -39,7 +39,8 @@ These are means. **One seed's p99 varies by 25 ms when healthy, and by 70 with a
 | Or both | 334 | 122/339 | 572 | 177/577 | 10.3 |
 | Neither, in seven sites | | | 423 | 142/443 | |
 
-Under `--faults liars` both settings gave 135/410 against 143/482, and under `colluders` 170/610 against 180/660, on seeds 5 to 10.
+Under `--faults liars` both settings gave 135/410 against 143/482, and under `colluders` 170/610 against 180/660, on seeds 5 to 10. Twelve seeds of `sim --ground distant --seed 7100` passed with both.
+At ce3c8de2, with later changes to gateways and to the pacemaker, seeds 5 to 7 gave 374 and 613 with neither.
 
 - **The targets of 385 and 652 were met before we began.** Our guess is that [the frame that leaves midway](a-frame-midway.md) did most of it.
 - **The rule for waking gains nothing that the simulator can show.** It stays because it ends a plain waste, which a test shows: with five replicas left, a leader woke, heard that the other four were out of time, and voted to nullify the view for which they were waiting. Now it has half of the slack from when it woke, once in a view.

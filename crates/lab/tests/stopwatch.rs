@@ -1,5 +1,6 @@
 //! Latency in the simulator, and where it goes.
 
+use tallyport_known_issue::known_issue;
 use tallyport_lab::{
     faults::Faults,
     liars::Strategy,
@@ -192,4 +193,27 @@ fn each_setting_for_a_second_copy_sends_one_and_no_transfer_fails_among_liars() 
     let (usual, paths, relays) =
         (counts(&[]), counts(&["two_paths=true"]), counts(&["two_relays=true"]));
     assert!(paths.0 > 1.5 * usual.0 && relays.1 > 1.5 * usual.1, "{usual:?} {paths:?} {relays:?}");
+}
+
+/// All frames, within sites too, would fill half of the twelve lines.
+#[test]
+#[known_issue(T119)]
+fn no_transfer_fails_when_a_site_returns_over_lines_with_twice_the_room_that_they_need() {
+    let size = Size {
+        shards: 4,
+        cooperatives: 40,
+        accounts_per_cooperative: 1_000,
+        opening_balance: 1_000_000,
+    };
+    let run = |seconds, trouble| {
+        let trace = Workload::Clearing.generate(size, 5_000.0, seconds, 1).unwrap();
+        let conditions = Conditions { trouble, run_up_us: 1_000_000, ..Conditions::default() };
+        time_under(conditions, timed(20).geography, &trace, 1).unwrap()
+    };
+    let usual = run(2.0, Trouble::default()).costs;
+    let bytes: u64 = usual.frames.values().flat_map(|it| it.values()).map(|it| it.bytes).sum();
+    let line_mbit_s = Some((2.0 * bytes as f64 * 8e-6 / usual.seconds / 12.0).ceil() as u32);
+    let (mishaps, mishap_ms) = (vec![Mishap::SiteCut], 3_000);
+    let timed = run(10.0, Trouble { line_mbit_s, mishaps, mishap_ms, ..Trouble::default() });
+    assert_eq!(timed.latency_ms.failed, 0, "at {line_mbit_s:?} Mbit/s: {timed}");
 }

@@ -63,6 +63,10 @@ pub struct Wires {
     /// By their round trips.
     far: BTreeMap<u16, Lane>,
     geography: Geography,
+    /// What each site can send to each other one, unless that has no limit.
+    pub line_mbit_s: Option<u32>,
+    /// Each such line that has been used, and when it will have sent all that it was given.
+    lines: BTreeMap<[usize; 2], (Lane, Duration)>,
     pub plugs: BTreeMap<Peer, Plug>,
     pub sightings: Sightings,
     pub meter: Meter,
@@ -133,6 +137,8 @@ impl Sites {
             near: Lane::start(time, NEAR),
             far: BTreeSet::from_iter(distances).into_iter().map(|ms| (ms, lane(ms))).collect(),
             geography,
+            line_mbit_s: None,
+            lines: BTreeMap::new(),
             plugs: BTreeMap::new(),
             sightings: Sightings::new(network),
             meter: Meter::default(),
@@ -194,15 +200,26 @@ impl Wires {
 
     /// Carries a frame that was handed over at `sent`.
     pub fn carry(&mut self, from: Peer, to: Peer, sent: Duration, frame: Bytes) {
-        let arrived = self.time.now() + self.crossing(from, to);
+        let arrived = self.tell(from, to, Event::Frame(from, frame.clone()));
         self.sightings.note(Passage { from, to, sent, arrived }, &frame);
-        self.tell(from, to, Event::Frame(from, frame));
     }
 
-    /// Gives `to` an event once a packet from `from` could have reached it.
-    pub fn tell(&self, from: Peer, to: Peer, event: Event) {
-        let Lane { delay, flights } = self.lane(from, to);
-        _ = flights.send((self.time.now() + *delay, self.plugs[&to].events.clone(), event));
+    /// Gives `to` an event once a packet from `from` could have reached it, and returns when that is.
+    pub fn tell(&mut self, from: Peer, to: Peer, event: Event) -> Duration {
+        let (sites, now) = ([from, to].map(|it| self.plugs[&it].site), self.time.now());
+        let (lane, leaves) = match self.line_mbit_s.filter(|_| sites[0] != sites[1]) {
+            None => (self.lane(from, to), now),
+            Some(mbit_s) => {
+                let delay = self.crossing(from, to);
+                let open = || (Lane::start(&self.time, delay), now);
+                let (lane, free) = self.lines.entry(sites).or_insert_with(open);
+                let bytes = if let Event::Frame(_, it) = &event { it.len() as u64 } else { 0 };
+                *free = now.max(*free) + Duration::from_nanos(8_000 * bytes) / mbit_s;
+                (&*lane, *free)
+            }
+        };
+        _ = lane.flights.send((leaves + lane.delay, self.plugs[&to].events.clone(), event));
+        leaves + lane.delay
     }
 
     fn lane(&self, from: Peer, to: Peer) -> &Lane {
