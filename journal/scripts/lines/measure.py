@@ -4,6 +4,7 @@
 The paths are blocks, snapshot, statement, audit, move and payrolls. Each prints one row of a table.
 What a path carries is what its line received, less what that line received in as long a time of the payments alone.
 """
+
 from lib import *
 
 WIDTHS, PATHS = [int(it) for it in sys.argv[1].split(",")], sys.argv[2].split(",")
@@ -44,13 +45,16 @@ def measure(name, width, machines, load, useful, work, prepare=lambda: None):
     sleep(1)
     kinds, longest = load.since(began)
     least = wanted / (len(machines) * width * 1e6 / 8 - usual_rate)
-    print(f"| {name} | {width} | {usual_rate * 8e-6 / len(machines):.1f} | {wanted / 1e6:.1f} | {carried / wanted:.2f} | {took:.1f} | {least:.1f} "
-          f"| {sum(kinds.values()) - kinds.get('200', 0)} of {sum(kinds.values())} | {usual_p99:.1f} | {p99(load, began):.1f} | {longest} | {note}")
+    print(
+        f"| {name} | {width} | {usual_rate * 8e-6 / len(machines):.1f} | {wanted / 1e6:.1f} | {carried / wanted:.2f} | {took:.1f} | {least:.1f} "
+        f"| {sum(kinds.values()) - kinds.get('200', 0)} of {sum(kinds.values())} | {usual_p99:.1f} | {p99(load, began):.1f} | {longest} | {note}"
+    )
     load.stop()
     set_line(10_000, *range(1, 9))
 
 
-def payments(): return Load(gateway, RATE, others, cross=0.45, payers=others)
+def payments():
+    return Load(gateway, RATE, others, cross=0.45, payers=others)
 
 
 def come_back():
@@ -66,17 +70,21 @@ def blocks(width):
         kill(*on(7))
         missed.append(Load(gateway, 8000, seconds=6, extra=reference, payers=[0, 1]))
         missed[0].process.wait()
+
     # A block has 59 bytes for each transfer, and its reference.
     measure("Blocks", width, [7], payments(), lambda: 91 * missed[0].since(0)[0]["200"], come_back, miss)
 
 
 def snapshot(width):
     """Peers offer one only if their logs are long."""
-    if width == WIDTHS[0]: Load(gateway, 8000, seconds=16, extra='"reference":"%s",' % ("x" * 130), payers=[0, 1]).process.wait()
+    if width == WIDTHS[0]:
+        Load(gateway, 8000, seconds=16, extra='"reference":"%s",' % ("x" * 130), payers=[0, 1]).process.wait()
 
     def wipe():
         kill(*on(7))
-        for it in on(7): shutil.rmtree(f"{folder(it)}/data")
+        for it in on(7):
+            shutil.rmtree(f"{folder(it)}/data")
+
     measure("Snapshot", width, [7], payments(), state_bytes, come_back, wipe)
 
 
@@ -93,7 +101,8 @@ def state_bytes():
     return received([8]) - before
 
 
-def audit(width): measure("Audit", width, [8], payments(), state_bytes, run_audit)
+def audit(width):
+    measure("Audit", width, [8], payments(), state_bytes, run_audit)
 
 
 def statement(width):
@@ -117,6 +126,7 @@ def statement(width):
         before = received([8])
         read()
         return received([8]) - before
+
     load = Load(far, RATE)
     measure("Statement", width, [8], load, unhindered, read)
 
@@ -126,8 +136,10 @@ def move(width, homes=[0]):
         homes[0] ^= 1
         for _ in range(5):
             code, text, _ = command("amend", "--dir", "net", "move", 0, "--to", homes[0], limit=300)
-            if code != 3: break
+            if code != 3:
+                break
         return code and text[-100:]
+
     measure("Move", width, range(1, 8), payments(), lambda: 7 * 28 * ACCOUNTS, work)
 
 
@@ -140,11 +152,13 @@ def payrolls(width):
         sent[0].process.wait()
         sleep(0.2)
         return str(sent[0].since(0))
+
     # Each replica of the two shards gets each line once: 20 bytes of it.
     measure("Payrolls", width, range(1, 8), payments(), lambda: 14 * 20_000 * max(1, sent[0].since(0)[0].get("200", 0)), work)
 
 
 print("| Path | Mbit/s | Payments, Mbit/s | Useful MB | Carried, times that | Took, s | Least, s | Failed | Usual p99, s | p99, s | Longest, s |")
 for path in PATHS:
-    for width in WIDTHS: globals()[path](width)
+    for width in WIDTHS:
+        globals()[path](width)
 right("measured")
