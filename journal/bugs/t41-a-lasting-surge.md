@@ -26,6 +26,6 @@ The simulator shows it on a smaller machine. Each row is one run of
 
 The slower core carries about 1,000 a second. So the simulator needed about four times its capacity, where the first real run was barely over its own. That the two have one cause is not proved.
 
-**Cause.** Not traced. In the last row most of the surge was sent and not refused, which suggests that windows narrow too late.
+**Cause.** [The longest waits are of what the surge's first second sends](../decisions/a-window-that-lasts-until-the-proof.md#where-an-overloaded-transfer-waits), before any client has seen the queue. In the last row most of the surge was sent and not refused, which suggests that windows narrow too late.
 
 **Test.** `a_surge_that_saturates_the_one_core_of_all_replicas_for_ten_seconds_is_decided_in_time` is marked, and plays the row of 14.8 s.

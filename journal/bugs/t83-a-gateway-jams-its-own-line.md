@@ -38,6 +38,8 @@ The window is what keeps the queue short, and so the number of calls for which a
 
 **The window's first version refused 5,054 of 48,565 transfers on slow disks,** where none had been. A transfer that home declines ends without the other shard, and its short delay passed for that shard's path. It now measures only home's window.
 
+At `adb80d4a` the script passed after the burst and after the outage, with longest waits of 7.3 and 4.5 s. The line was back at 1.6 Mbit/s within 15 s.
+
 **Cost.** More of a burst is refused: 5,000 to 9,700 of the 15,000 in those five runs, and none to 6,000 before the window's change. A client that loses its relay with over 96 calls open needs a few more round trips to ask for them.
 A client of 0.3.0 whose decisions were lost gets only 32 from each message of cancellations, and the rest from the lookups that it sends its next followed replica.
 

@@ -14,4 +14,7 @@
 Each cooperative's first payroll leaves before its client has seen any queue. If those alone take a shard over 5 s, the last are aborted. The rest is at most 4 s, so a shard that needs much more than that for one payroll of each cooperative also keeps a queue.
 A client would have to learn of the queue before it sends. A header counts decisions and not their legs, so it does not show that today.
 
+With a rest for each window, and the oldest of equal frames first, the two tests below have 5 aborts for 472 commits and 93 for 498. The first is at the aim of one in a hundred, and the second far from it.
+Without the oldest first, a near version had 44 and 151 aborts, against 35 and 140. The real script was not run again.
+
 **Tests.** In the lab's `payday.rs`, `twice_what_the_shards_can_take_is_refused_and_not_aborted` failed without the fix, with 210 aborts for 508 commits. `so_is_four_times_as_much_with_under_one_abort_in_a_hundred` is marked.

@@ -5,6 +5,7 @@
 **Decision.** The [window](../../crates/client/src/core/window.rs) keeps [its rule of size](bounding-the-debt.md). What changes is where a request counts, and when a heavy one leaves.
 
 **Status.** In force. It fixes [T88](../bugs/t88-a-slow-shard-or-a-move-held-up-bystanders.md) and part of [T87](../bugs/t87-payday-aborted-what-it-should-refuse.md). It does nothing for [T67](../bugs/t67-a-window-is-slow-to-grow.md), or for the aims under overload.
+Another shard's window has since come to [last until its proof](a-window-that-lasts-until-the-proof.md), and [each window has its own rest](../bugs/t94-a-refusal-on-narrow-lines.md).
 
 ## Where a wait counts
 

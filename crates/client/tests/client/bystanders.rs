@@ -34,12 +34,12 @@ async fn a_slow_shard_holds_up_no_transfer_that_avoids_it() {
     }
 }
 
-/// A home with light payments, at which a payroll to cooperative 1 has just waited for 5 s.
+/// A home with other cooperatives' payments, at which a payroll to cooperative 1 has just waited for 5 s.
 async fn after_a_slow_payroll() -> Home {
     let mut home = Home::new(usize::MAX);
-    home.slow_payee = Some((CooperativeId(1), 50));
+    (home.slow_payee, home.decided_per_block) = (Some((CooperativeId(1), 50)), Some(5));
     home.submit(home.stage.transfer(&[1; 150]));
-    home.run(52, 1, &[0]).await;
+    home.run(52, 0, &[]).await;
     home.slow_payee = None;
     home
 }

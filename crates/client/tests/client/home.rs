@@ -7,7 +7,9 @@ use std::{
 
 use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use tallyport_client::{Config, Decided, Error};
-use tallyport_protocol::{CooperativeId, Outcome, Reason, ReplicaId, RequestKey, SignedRequest};
+use tallyport_protocol::{
+    CooperativeId, Header, Outcome, Reason, ReplicaId, RequestKey, SignedRequest,
+};
 use tokio::{task::unconstrained, time::Instant};
 
 use crate::stage::{HOME, Stage, frames_in};
@@ -29,6 +31,8 @@ pub struct Home {
     pub slow_payee: Option<(CooperativeId, u64)>,
     /// The replicas that drop every frame.
     pub swallowers: Vec<ReplicaId>,
+    /// How many decisions its headers count for each block, with those of other cooperatives.
+    pub decided_per_block: Option<u64>,
     /// How many copies of requests have been sent.
     pub copies: usize,
     /// The waiting requests, and the latest deadline of each.
@@ -57,6 +61,7 @@ impl Home {
             blocks_to_decide: 0,
             slow_payee: None,
             swallowers: Vec::new(),
+            decided_per_block: None,
             copies: 0,
             queue: VecDeque::new(),
             deadlines_ms: BTreeMap::new(),
@@ -161,7 +166,13 @@ impl Home {
             }
         }
         for (shard, decisions) in decided {
-            stage.say(shard.replica(6), stage.shards.block(shard, self.height, &decisions));
+            let mut block = stage.shards.block(shard, self.height, &decisions);
+            if let Some(count) = self.decided_per_block {
+                let header =
+                    Header { decided: count * self.height, ..block.finality.certified.header };
+                block.finality.certified = stage.shards.certify(header);
+            }
+            stage.say(shard.replica(6), block);
         }
     }
 }

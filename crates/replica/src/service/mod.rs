@@ -56,8 +56,9 @@ const READ_PATIENCE: Duration = Duration::from_secs(1);
 /// How many blocks are read from the log for one client at once.
 const BLOCKS: usize = 8;
 
-/// Once a block has cost this many proofs for one cooperative, its further followers must ask.
+/// Once a block has cost this many proofs for one cooperative, its followers beyond the first few must ask.
 const ANNOUNCED_PROOFS: usize = 8_192;
+const ANNOUNCED_TO: usize = 8;
 
 /// What a client's links are charged for a request that was not new, and for a request, a read or a
 /// kibibyte that had no room. Each of its cooperatives can waste 10,000 a second before its links are slowed.
@@ -314,10 +315,11 @@ impl Service {
 
     /// Sends a block's decisions to those who follow them.
     pub fn announce(&self, post: &Post, (decisions, finality): &(Decisions, Finality)) {
-        let mut proved = BTreeMap::<_, usize>::new();
+        let mut proved = BTreeMap::<_, (usize, usize)>::new();
         for (&client, session) in self.sessions.iter().filter(|(_, session)| session.follows) {
-            let proved = proved.entry(&session.rights.cooperatives).or_default();
-            if *proved >= ANNOUNCED_PROOFS {
+            let (followers, proved) = proved.entry(&session.rights.cooperatives).or_default();
+            *followers += 1;
+            if *followers > ANNOUNCED_TO && *proved >= ANNOUNCED_PROOFS {
                 continue;
             }
             let is_own = |submitter| session.rights.cooperatives.contains(&submitter);

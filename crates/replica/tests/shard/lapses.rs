@@ -3,8 +3,9 @@
 use std::{sync::Arc, time::Duration};
 
 use tallyport_archive::MemoryStore;
+use tallyport_net::{ClientId, Event, Peer, Rights};
 use tallyport_protocol::{
-    CooperativeId, Frame, REPLICAS, SignedRequest,
+    CooperativeId, Frame, REPLICAS, SignedRequest, encode,
     wire::{EntriesRequest, Hindrance, ToReplica},
 };
 use tallyport_replica::Limits;
@@ -143,4 +144,24 @@ async fn a_former_relay_stops_sending_entries_unasked() {
         counts.push(shard.wires.state().excerpted.len().min(1));
     }
     assert_eq!(counts, [1, 1, 0]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn each_of_a_large_cooperatives_clients_is_sent_all_of_its_decisions() {
+    let mut shard = Shard::new(0).await;
+    let sent = [(); 3].map(|()| {
+        Vec::from_iter((0..1_000).map(|_| shard.transfer(shard.wires.true_date_ms(), 1)))
+    });
+    for client in (1..=8).map(ClientId) {
+        let rights = Rights { cooperatives: [CooperativeId(0)].into(), ..Rights::default() };
+        let follow = encode(&ToReplica::Follow(true));
+        shard.wires.deliver(0, Event::Joined(client, rights));
+        shard.wires.deliver(0, Event::Frame(Peer::Client(client), follow.into()));
+    }
+    sleep(MS * 1_000).await;
+    for some in sent {
+        shard.ask_all(&ToReplica::SpareFrames(shard.wires.frames(some)));
+    }
+    sleep(MS * 1_000).await;
+    assert_eq!(shard.wires.state().decisions.len(), 8 * 3_000);
 }
