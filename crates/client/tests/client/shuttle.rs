@@ -345,7 +345,11 @@ async fn a_gateway_of_a_pressed_shard_sleeps_deeply_and_sends_one_frame_when_it_
 #[tokio::test(start_paused = true)]
 async fn calls_that_only_wait_for_a_slow_shard_do_not_keep_a_gateway_awake() {
     let (stage, _frames) = busy_gateway(400).await;
-    trickle(&stage, Config::default().quiet_calls as u64 + 1).await;
+    // No window holds a cancellation back.
+    for _ in 0..=Config::default().quiet_calls {
+        drop(stage.client.submit(stage.transfer(&[0]).request.cancellation().into()));
+        pass(4).await;
+    }
     assert_eq!(stage.client.nap(true), Some(Nap::Deep(Duration::from_millis(150))));
 }
 
