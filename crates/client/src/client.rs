@@ -205,7 +205,7 @@ impl Client {
     pub fn nap(&self, may_sleep: bool) -> Option<Nap> {
         let awaits_keeper = self.keeping.is_awaited();
         self.shared.with_core(|core, now| {
-            if core.end_round(now, &*self.shared.clock) {
+            if core.end_round(now) {
                 _ = self.bell.try_send(());
                 return None;
             }

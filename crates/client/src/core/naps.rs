@@ -15,7 +15,7 @@ use std::time::Duration;
 use tallyport_protocol::Timing;
 
 use super::Core;
-use crate::{Clock, clock::Moment};
+use crate::clock::Moment;
 
 /// Reading more calls than this together could take so long that they miss their frame.
 const GATHERED_CALLS: u32 = 48;
@@ -54,8 +54,7 @@ impl Core {
     }
 
     /// Says that the thread has done all that it can. Returns whether a turn is needed, in which those requests leave.
-    pub fn end_round(&mut self, now: Moment, clock: &dyn Clock) -> bool {
-        self.routes.starvation.look(now, || clock.core_times());
+    pub fn end_round(&mut self, now: Moment) -> bool {
         self.batchers.values_mut().fold(false, |is_due, it| it.end_round(now) | is_due)
     }
 
