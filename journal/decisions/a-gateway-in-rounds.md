@@ -34,7 +34,7 @@ We chose two rounds a block, from a third of an interval's slowdown. That lies b
 - **A timer for the departure** would fire before the round's calls had been read. So the round ends when the thread has nothing left to do, and a timer only covers a thread that never gets there.
 - **While the floor is synced,** the thread now waits for that alone. Every answer waits for it anyway, and each call that came meanwhile used to wake the thread.
 - **A request that awaits co-payers' signatures still forbids a nap.** It has five steps at its gateway, and such requests are about the slowest 1%.
-- **Rounds as soon as the thread itself waits for a core** were built, in the commit before the one that added the runs' entry, and removed. At full size the first second's p99 was 1,119 ms with them and 1,116 without, and the whole run's 746 and 787.
+- **Rounds as soon as the thread itself waits for a core** were built in `7aafdc1e`, and removed. At full size the first second's p99 was 1,119 ms with them and 1,116 without, and the whole run's 746 and 787.
 - **`SCHED_BATCH`** changed no cost, and is not used.
 - **Other ways to sync** cost the same. With the sleep before it, a write and `fdatasync` took 275 to 322 µs of CPU, `O_DSYNC` 248 to 308, and `O_DIRECT` with either 253 to 296. The sleep alone took 38 to 61. Each made three waits.
 

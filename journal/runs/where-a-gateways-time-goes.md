@@ -29,7 +29,7 @@ The new pacing without rounds had 5.4% fail, in one. With both but without the r
 | The lab's own lateness at p99, before | 581 | 537 | 312 | 198 | 71 to 396 |
 | Now, with ten calling threads in place of six | 42 | 21 | 2 | 2 | 3 to 13 |
 
-In the collapse of `11b315cc`, **over a fifth of the machine cleared huge pages.** Calls that piled up started workers, which took 17.7% of it, and each new thread's heap began with huge pages.
+In the collapse of `11b315cc`, **over a fifth of the machine cleared new pages.** Calls that piled up started workers, which took 17.7% of it, and each new thread's heap began with huge pages.
 Now 19 cores compute, 7 are in the kernel, 1 waits for the disk, and 4 to 6 are idle. About as many were idle in the collapses that had no such workers, with hundreds of threads waiting. We take that for the kernel's placement of threads.
 
 ## One gateway
