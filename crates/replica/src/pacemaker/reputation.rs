@@ -130,13 +130,13 @@ impl Reputation {
         self.led[usize::from(leader)] + turns * (REPLICAS as u64) < view
     }
 
-    /// Judges the turn of a block that has just become final, at this date, and the turns since its parent's.
+    /// Judges the turn of a block that has just become final, at this date and reading of our clock, and the turns since its parent's.
     pub fn score(
         &mut self,
         (Block { header, inputs }, work): (&Block, u32),
         is_gone: impl Fn(u8) -> bool,
         is_full: impl Fn(u32) -> bool,
-        (date_ms, now): (u64, Duration),
+        ([date_ms, own_ms], now): ([u64; 2], Duration),
     ) {
         let leader = |view| leaders::leader(header.shard, view);
         // The first block has no date to compare with, and the shard began about when this process did.
@@ -161,7 +161,9 @@ impl Reputation {
         let parent = mem::replace(&mut self.latest, latest);
         let (leader, parents_leader) = (leader(header.view), leader(header.parent_view));
         let charge = |blame| Charge { leader, parents_leader, blame };
-        let is_ahead = header.time_ms > date_ms.saturating_add(self.timing.heartbeat_ms.into());
+        // Peers' readings that waited while this replica started put the date behind, so our own clock must agree.
+        let latest_ms = date_ms.max(own_ms).saturating_add(self.timing.heartbeat_ms.into());
+        let is_ahead = header.time_ms > latest_ms;
         if is_ahead && header.time_ms > parent.time_ms {
             charges.push(Charge { parents_leader: leader, ..charge(FALSE) });
         }
@@ -266,5 +268,39 @@ impl Reputation {
         let skipped = (header.view - header.parent_view - 1).min(REPLICAS as u64);
         let leeway_ms = (interval_ms * 2 / 3).max(usual_ms / 3).max(2 * crossing_ms);
         usual_ms.max(interval_ms) + leeway_ms + skipped * crossing_ms
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use rand::{SeedableRng, rngs::StdRng};
+    use tallyport_ledger::Ledger;
+    use tallyport_net::{Clock, TokioClock};
+    use tallyport_protocol::{Amount, Manifest, Network, Opening, Rules, ShardId};
+
+    use super::*;
+    use crate::pacemaker::Pacemaker;
+
+    /// The peers' readings are a second old, as they are if they came while this replica was loading its state.
+    #[tokio::test(start_paused = true)]
+    async fn old_readings_of_peers_clocks_bench_only_a_leader_whose_date_is_truly_ahead() {
+        let opening = Opening::Generated { accounts_per_cooperative: 1, balance: Amount(1) };
+        let rng = &mut StdRng::seed_from_u64(0);
+        let (manifest, _) = Manifest::generate(1, 1, opening, Rules::new(1, 1), 20_000, rng);
+        let (network, clock) = (Arc::new(Network::new(manifest).unwrap()), TokioClock::default());
+        let genesis = Ledger::genesis(network.clone(), ShardId(0), None).unwrap();
+        let benched = [0, 60_000].map(|ahead_ms| {
+            let mut pacemaker =
+                Pacemaker::new(network.clone(), ShardId(0).replica(0), &Default::default());
+            let old_ms = clock.unix_ms() - 1_000;
+            (1..7).for_each(|peer| pacemaker.heard_clock(peer, old_ms, old_ms, &clock));
+            let time_ms = clock.unix_ms() + ahead_ms;
+            let header = Header { view: 1, height: 1, time_ms, ..genesis.header().clone() };
+            pacemaker.score(&Block { header, inputs: Default::default() }, 0, &clock);
+            pacemaker.reputation.bench.leaders().count()
+        });
+        assert_eq!(benched, [0, 1]);
     }
 }
