@@ -24,7 +24,8 @@ The history's pool had 13 to 17 threads. A burst starts them, and since they tak
 | MB at minute 2 | 73 | 54 | 57 | 57 | 56 |
 | MB at minute 5 | 118 | 65 | 66 | 69 | 61 |
 | MB at minute 10 | 163 | 67 | 72 | 73 | 75 |
-| CPU seconds of both by then | 45.8 | 43.9 | 43.7 | 46.1 | 48.8 |
+| MB at minute 20 | 230 | 84 | 88 | 83 | 87 |
+| CPU seconds of both by then | 89.9 | 86.8 | 86.6 | 89.0 | 96.4 |
 
 Replicas with equal settings differ by some 5% in CPU, so only the last column shows a cost.
 
@@ -35,5 +36,7 @@ The allocator's settings did not stop the rise. After seven minutes the default 
 Both stores now keep 64 MiB beside the open file, and the page counts both. In the second run the fall came at about 70 MB. No test pins that.
 
 **Test.** `a_trickle_of_tasks_does_not_keep_the_threads_of_a_burst`. Without the fix all 16 threads are left.
+
+**What is left.** From minute 10 to 20 memory still drifted up by about 1 MB a minute, which is a sixth of the rise without the fix. Whether that ends was not seen.
 
 **Not run.** An hour with the fix, and any rate above 4,000 a second. A pool that gets more than about three tasks a second for each thread still keeps them all.

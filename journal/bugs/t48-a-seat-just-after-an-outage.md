@@ -47,4 +47,4 @@ It was the third lost view in a row there, so the wait grew and neither liar was
 
 The marked test still fails, in seeds 1 and 4. Most of that is transfers that the client refuses while its window holds the outage's load, which is [T67](t67-a-window-is-slow-to-grow.md).
 One transfer of seed 4 is late. Its last shard applies it 8.0 s after the power is back, but another of its shards begins a term 0.1 s after its own block, and the client gets no receipt for 2 s more.
-Why was not traced. The likely cause is that a proof under the old term's keys is no longer taken, and the client asks again only after a dial's time.
+Why was not traced. The call's own deadline of 15 s also fell in that time, so the simulator sent it again.
