@@ -47,4 +47,13 @@ A refill was measured only on 10 Mbit/s, [with its finder's script](../bugs/t85-
 
 ## The simulator
 
-With `--ground narrow --amendments --moves`, 57 of the 60 seeds from 1000 passed before these changes, and all 60 with rounds.
+All seeds ran with `--ground narrow`, and so with liars that trickle, and outages. The sweeps ran on builds from between these changes, and none on their last commit.
+
+| Further flags | Seeds | Build | Passed | Longest wait with quorums |
+|---|---|---|--:|--:|
+| `--amendments --moves` | 1000 to 1059 | `11b315cc` | 57 of 60 | 9.9 s |
+| The same | The same | With rounds | 60 of 60 | 4.9 s |
+| The same | 2000 to 2149 | With all but the first, third and last fixes of [T102](../bugs/t102-catching-up-fetched-copies.md) | 150 of 150 | 4.8 s |
+| None | 3000 to 3199, 4000 to 4059, 5000 to 5049 | With all of the fixes | 310 of 310 | 5.8 s |
+
+With all of the fixes, two machines that return after 9 s on 50 Mbit/s, under 4,000 transfers a second, failed no transfer, and the longest took 1.6 s.
