@@ -58,6 +58,18 @@ We did not build the study's rule that a shard slows down for the shards that it
 - A kernel without `/proc/thread-self/schedstat` gets no pacing.
 - A replica reads that file once for each block, and once for each sync.
 
+**Where the old rule coped, the new one is no gain.** These are ten shards on six cores, beside compilers, with the final constants: `national` at 40,000 a second for 9 s, at an interval of 60 ms. The old side is `11b315cc`, so other changes are in the figures too.
+
+| Seed | Old p50/p99, ms | New |
+|---|--:|--:|
+| 1 | 203/1,067 | 326/712 |
+| 2, with the compilers mostly idle for the old run only | 213/536 | 677, and 3.7% refused |
+| 2 | 227/572 | 330/699 |
+| 3 | 351/1,274 | 489/1,062 |
+| `clearing` at 9,000 | 62/158 | 65/162 |
+
+Ten shards have little fixed cost to save, so the median pays for a slower beat that frees few cores. A wish that knew its blocks' fixed share could stop sooner.
+
 ## Wrong guesses
 
 - **That workers only get in the way when cores are short.** They spend a quarter of their time in switches and yields. But they are also the large shard's only way to more than one thread's share.
@@ -67,3 +79,5 @@ We did not build the study's rule that a shard slows down for the shards that it
 ## What stands in the way
 
 On 22 cores the load needs about 21.5 even at 180 ms: 16 for replicas and 5.7 for the lab's own clients. The large shard's profile is flat. Its loop has 71% of the process's time, and only `memmove` (6%) has over 2.1%. We found nothing to cut there in the time, and its turn is as long as it was.
+
+The simulator's surge to one merchant has no pressure under the new rule, and had a few ms under the old. That alone put its longest wait over the test's 4.72 s in four seeds of twelve. After the client's changes of the same day none is over, but one takes 4,712 ms.
