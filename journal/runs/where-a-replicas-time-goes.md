@@ -58,3 +58,17 @@ Answering the gateways' feeds was 1.2% of the profile. What a replica does on ev
 - **Every sleep is then followed by a wait for a core, and a sync sleeps several times.** With the data in memory p99 falls to under half, at the same CPU.
 - **A slower beat saved nothing.** At under half the blocks, sockets took half as much again. Pacing went by a vote's round trip, which a sync's waits and a stalled shard both lengthen.
 - **A shard whose colluders abstain stands still until its restarted replica votes,** which took 290 to 305 ms at the median.
+
+## With pacing by the wait for a core
+
+2632cb1e has that pacing, and the fix of [T116](../bugs/t116-benched-by-old-clock-readings.md). It was not run at full size here. These are five shards at 6,250 a second, with an interval of 60 ms, on four cores
+that other work also used. The versions took turns on seeds 1 to 3. No transfer failed.
+
+| Faults | Version | p99, ms | Blocks a second | Replica µs |
+|---|---|---|---|---|
+| `liars` | 11b315cc | 283, 229, 358 | 16.6, 15.5, 14.0 | 316, 307, 281 |
+| | 2632cb1e | 377, 381, 1,808 | 10.7, 7.1, 3.1 | 295, 238, 212 |
+| `colluders-and-restarts` | 11b315cc | 368, 405, 1,602 | 15.8, 15.4, 7.0 | 341, 381, 273 |
+| | 2632cb1e | 713, 721, 1,343 | 12.9, 6.6, 4.0 | 351, 268, 241 |
+
+**The newer version had the longer tail in five pairs of six.** It slows its blocks sooner, and a slower beat now does save CPU. The machine was also busier in those five of its turns, so a quiet machine must decide.
