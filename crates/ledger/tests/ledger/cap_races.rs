@@ -409,12 +409,10 @@ impl Race {
         self.compare();
     }
 
-    /// Moves a cooperative amid all that. The clock stands still, since an expiry in a pause has no decision to go by.
+    /// Moves a cooperative amid all that. The clock stands still in the pause, since an expiry there has no decision to go by.
     fn relocate(&mut self) {
         let cooperative = CooperativeId(self.rng.random_range(0..6));
         let source = self.world.network.shard_of(cooperative).unwrap();
-        // From format 4 on a source rests after a move.
-        self.world.now_ms += if self.world.network.has_format_4() { 1_000 } else { 0 };
         self.world.play("block 0 0 0 1 1 1 2 2 2");
         self.compare();
         self.world.copy(cooperative.0, (source.0 + self.rng.random_range(1..3)) % 3);
@@ -422,6 +420,13 @@ impl Race {
         while self.world.ledgers[source.index()].settled().next_network().epoch()
             < signed.motion.number
         {
+            // From format 4 on a source rests after a move or an outage.
+            let is_paused = self.world.ledgers.iter().any(|it| it.move_progress().is_paused);
+            if self.world.network.has_format_4() && !is_paused {
+                self.world.now_ms += 100;
+                self.world.play("block 0 0 0 1 1 1 2 2 2");
+                self.compare();
+            }
             self.step();
             self.world.try_step(source.0, step(&signed)).unwrap();
             self.compare();
