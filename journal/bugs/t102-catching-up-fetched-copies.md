@@ -17,6 +17,6 @@
 
 [The table of measurements](../runs/bulk-paths-on-narrow-lines.md) has the results.
 
-**Cost.** The first six answers of blocks are short, which costs up to five round trips. A liar that sends a false snapshot as fast as a correct peer would can make that peer yield for twice the true snapshot's time.
+**Cost.** The first six answers of blocks are short, which costs up to five round trips. At a distance they never grew: [T123](t123-distance-was-taken-for-a-narrow-line.md) fixed that, and gave back part of the saving. A liar that sends a false snapshot as fast as a correct peer would can make that peer yield for twice the true snapshot's time.
 
 **Test.** `a_peers_first_answer_is_short_and_later_ones_grow_as_the_replica_keeps_up`, `only_one_try_at_a_snapshot_goes_on_while_it_is_as_quick_as_the_others`, `another_takes_over_when_that_one_begins_to_trickle` and `a_whole_chunk_is_sent_again_only_after_a_pause`. `a_peer_for_which_a_snapshot_is_quicker…` expected the offer first, and now demands it second. The third and the last row have no test.

@@ -63,3 +63,29 @@ async fn a_peers_first_answer_is_short_and_later_ones_grow_as_the_replica_keeps_
         "{answers:?}"
     );
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_distant_replica_catches_up_in_time_for_a_shard_that_needs_it() {
+    const CROSSING: Duration = Duration::from_millis(195);
+    let limits = Limits { snapshot_interval_bytes: 1 << 30, ..Limits::default() };
+    let mut shard = Shard::with(200, limits, Arc::new(MemoryStore::default())).await;
+    shard.kill(LATE);
+    // Each block is as long as a peer's first answer.
+    for _ in 0..50 {
+        let date_ms = shard.wires.true_date_ms();
+        let payrolls = Vec::from_iter((0..8).map(|_| shard.transfer(date_ms, 999)));
+        shard.submit(payrolls);
+        sleep(Duration::from_millis(250)).await;
+    }
+    shard.wires.tap(|wires, from, to, message| {
+        let is_far = [from, to].contains(&LATE);
+        if is_far {
+            wires.say(from, to, message, CROSSING);
+        }
+        !is_far
+    });
+    shard.start(LATE);
+    shard.kill(5);
+    shard.kill(6);
+    shard.must_pay(LAG * 5).await;
+}
