@@ -5,7 +5,7 @@
 **Decision.** Once a busy shard's blocks are a third further apart than the manifest says, a quiet gateway sleeps through half of each block, and wakes for nothing meanwhile.
 It then reads all that has come, checks the certificates in one batch, syncs once, and sends one frame. Any other client spaces its frames by a sixth of that beat.
 
-**Status.** In force. It adds to [a gateway's one thread](a-gateways-cpu.md). [The runs](../runs/where-a-gateways-time-goes.md) say what it leaves.
+**Status.** In force. Between sites it begins only at twice the interval, since [slow disks look the same](../bugs/t67-a-window-is-slow-to-grow.md#what-made-the-slow-disks-row-worse). It adds to [a gateway's one thread](a-gateways-cpu.md). [The runs](../runs/where-a-gateways-time-goes.md) say what it leaves.
 
 **Key numbers.** On six cores a pressed gateway's CPU fell by 15%. At full size, together with new pacing, it fell from 622 to 225 µs a transfer, and the collapse ended.
 

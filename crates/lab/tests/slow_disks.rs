@@ -177,6 +177,22 @@ fn nor_is_one_at_four_times_that_rate() {
     assert_eq!(latency_ms.failed, 0, "{reasons:?}");
 }
 
+/// Blocks come 110 ms apart, as they might for want of CPU, and each is final after 330 ms. Most transfers need only one.
+#[test]
+fn between_sites_most_requests_of_a_busy_shard_make_its_next_block() {
+    let size = Size { accounts_per_cooperative: 10_000, ..size(2, 4) };
+    let trace = Workload::Clearing.generate(size, 6_000.0, 8.0, 1).unwrap();
+    let geography = Geography {
+        round_trip_ms: 20,
+        sites: 4,
+        regions: false,
+        fsync_us: 100_000,
+        block_interval_ms: None,
+    };
+    let Timed { latency_ms, .. } = play(&trace, geography, Trouble::default(), 1);
+    assert!(latency_ms.p50.is_some_and(|ms| ms < 2.0 * 330.0), "{latency_ms:?}");
+}
+
 /// Every quorum needs that disk, and a block outlasts a standing vote's lease. So each transfer across shards takes the full vote.
 #[test]
 fn with_two_replicas_down_and_one_disk_that_takes_a_second_transfers_are_in_time() {
