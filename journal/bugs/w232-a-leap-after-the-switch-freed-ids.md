@@ -8,14 +8,14 @@
 
 **Cause.** The register, and the closing balances' `keys_since_ms`, counted the five days after the switch by the date. The correction was a leap of that date.
 
-**Fix.** `Jump::leapt_ms` sums the leaps since the switch that began before the period's end, less the falls. The gateway takes that from the present, and the export adds it to `keys_since_ms`. The resend is now `RJCT AM05`, and `PDNG` on the successor.
+**Fix.** `Jump::leapt_ms` sums the leaps since the switch that began before the period's end, less the falls. The gateway takes that from the present, and the export adds it to the switch's date. The resend is now `RJCT AM05`, and `PDNG` on the successor.
 
 | Option | Why not, or why |
 |---|---|
 | The steady clock, as once-keys have it | It stands still while a shard is idle. A quiet network's successor would then always wait five days. Nor does a gateway have proof of its reading at the switch. |
 | **The shard's jumps** | They are proved, and every replica that has format 3 notes them. |
 
-**A wrong guess.** The export first read the jumps from the store. With `--live` it has none, so it now asks the replicas.
+**A wrong guess.** The export first read the jumps from the store. With `--live` it has none, so it now asks the replicas. It also added the leap to a date from before a fall, which made a successor wait too long. W188's test caught that.
 
 **What the first fix missed.** It read only the present home's jumps. A second test moved the cooperative to a shard that was added after the correction, and the resend paid again. The gateway now sums the leaps of each home, newest first, until one has had the cooperative for five days. A leap that two homes have made counts twice, which only keeps the ids longer.
 

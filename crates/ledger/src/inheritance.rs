@@ -14,12 +14,16 @@ impl Ledger {
     ///
     /// The switch's date says too little if block time had stepped back before it. The books do not say in which format a step back was, so each counts.
     pub fn keys_since_ms(&self, closed_ms: u64) -> u64 {
-        let dates = self.books.cooperatives.iter().map(|own| own.added.switched_ms);
-        match dates.max().unwrap_or(0) {
+        match self.switched_ms() {
             _ if !self.books.has_format_3 => closed_ms,
             0 => 0,
             switched_ms => switched_ms.max(self.books.furthest_ms.min(closed_ms)),
         }
+    }
+
+    /// The latest date of its cooperatives' switches to format 3, or 0.
+    pub fn switched_ms(&self) -> u64 {
+        self.books.cooperatives.iter().map(|own| own.added.switched_ms).max().unwrap_or(0)
     }
 
     /// Its cooperatives' positions as a successor gets them. That has no reservation and no undecided transfer, so nothing is held.

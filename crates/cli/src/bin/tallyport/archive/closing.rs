@@ -129,10 +129,10 @@ impl Closing {
         if only.is_none() {
             let (keys, closed_ms) = (&mut self.keys, closed_ms(network, decided_ms));
             keys.closed_ms = keys.closed_ms.max(closed_ms);
-            let mut own_ms = ledger.keys_since_ms(closed_ms);
-            if (1..closed_ms).contains(&own_ms) {
-                let leapt_ms = source.leapt_ms(header, own_ms + EARLIEST_MS).await?;
-                own_ms = own_ms.saturating_add(leapt_ms).min(closed_ms);
+            let (mut own_ms, switched_ms) = (ledger.keys_since_ms(closed_ms), ledger.switched_ms());
+            if (1..closed_ms).contains(&switched_ms) {
+                let leapt_ms = source.leapt_ms(header, switched_ms + EARLIEST_MS).await?;
+                own_ms = own_ms.max(switched_ms.saturating_add(leapt_ms).min(closed_ms));
             }
             keys.since_ms = keys.since_ms.max(own_ms).max(network.keys_since_ms());
             keys.tables.extend(ledger.bequest());
