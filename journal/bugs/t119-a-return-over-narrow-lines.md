@@ -88,6 +88,8 @@ These were tried on the way, on top of a jam that began at 8 to 40 ms:
 | Later reminders and certificates in consensus | Little gain |
 | Catching up within the site, and fewer certificates for stragglers, with no jam | No gain, since that run collapses before its fault |
 
+With the patch, `shard`, `replica` and `stopwatch` pass. So do the 7 of `simulator`'s 34 tests and the 11 of `overload`'s 17 that there was time for. The fixed seeds, `ten_seconds`, the other targets and the patch's unit test have not been run to an end.
+
 **What is left.**
 
 - A site's return releases 3 s of blocks that TCP has held, which queues for 1.6 s on the three lines into it. With the best settings, 75 transfers were still refused at 17 Mbit/s, and the marked test still fails with the patch. The patch's own test, with two and a half times the room, passes. A like run with the jam off, at 21 Mbit/s, failed 1,455.
