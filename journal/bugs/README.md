@@ -79,7 +79,8 @@ The open bugs are the [known issues](../../README.md#known-issues).
 | [L76. An older segment that a shared store loses is gone](l76-a-shared-store-loses-a-segment.md) | A [limit](../../SECURITY.md#known-limits) |
 | [L78. After a move, a restarted gateway no longer defended what it had confirmed](l78-a-gateway-forgot-its-former-home.md) | Fixed |
 | [L79. An added shard was no witness against disks from before it](l79-an-added-shard-was-no-witness.md) | Fixed |
-| [L82. A folder that left a provider's gateway lacked its last header](l82-a-pools-folder-lacked-its-last-header.md) | Fixed, except when a folder leaves after a power cut and before its pool has started again |
+| [L82. A folder that left a provider's gateway lacked its last header](l82-a-pools-folder-lacked-its-last-header.md) | Fixed |
+| [L84. A gateway overlooked failed syncs of its folders](l84-a-gateway-overlooked-failed-syncs.md) | Fixed |
 
 ## Wrong payments and answers
 
@@ -178,7 +179,7 @@ The open bugs are the [known issues](../../README.md#known-issues).
 | [W101. A payroll paid again under a single transfer's key](w101-a-payroll-under-a-used-key.md) | Fixed |
 | [W102: `archive rebuild` called a segment lost that the stores had](w102-rebuild-overlooks-a-copy.md) | Fixed |
 | [W103. What was seen under an overruled amendment passed for kept](w103-seen-under-an-overruled-amendment.md) | Fixed |
-| [W104. `lookup` denied a paid payroll whose key was old](w104-a-payrolls-forgotten-key.md) | Open in one case |
+| [W104. `lookup` denied a paid payroll whose key was old](w104-a-payrolls-forgotten-key.md) | Fixed |
 | [W105: a short fall of the date took back a true leap](w105-a-fall-took-back-a-true-leap.md) | Fixed |
 | [W106: a long outage undoes a correction of the date](w106-an-outage-undoes-a-correction.md) | Fixed in format 3, by [the booked date](../decisions/the-booked-date.md) |
 | [W107, W108 and T51: a gateway took what was pruned for what never was](w107-answers-beside-a-prune.md) | Fixed |
@@ -211,7 +212,7 @@ The open bugs are the [known issues](../../README.md#known-issues).
 | [W137. A payroll paid again if its old key was given as its name](w137-a-payrolls-key-as-its-name.md) | Fixed |
 | [W138. A final figure changed when entries that were booked ahead were pruned](w138-pruned-entries-were-booked-ahead.md) | Fixed |
 | [W139. A payroll that an earlier release had paid before its date was paid again after a prune](w139-a-payroll-paid-early-and-pruned.md) | Fixed |
-| [W160. A correction paid a paid end-to-end id again, and called the new one paid](w160-a-correction-repeats-an-end-to-end-id.md) | Open in one case: a correction that release 0.3.0 began, and that is finished where the receipts are lost |
+| [W160. A correction paid a paid end-to-end id again, and called the new one paid](w160-a-correction-repeats-an-end-to-end-id.md) | Fixed |
 | [W161. A payroll paid dollars, pounds or a deduction as wages in euros](w161-a-sheet-in-dollars-paid-euros.md) | Fixed |
 | [W162. A correction paid less than `--expect-unpaid`, and exited 0](w162-a-correction-pays-less-than-is-owed.md) | Fixed |
 | [W163. Two runs of one correction debited one payer twice](w163-two-runs-debit-one-payer-twice.md) | Fixed |
@@ -240,13 +241,16 @@ The open bugs are the [known issues](../../README.md#known-issues).
 | [W186. The console called healthy shards stalled for some seconds](w186-healthy-shards-called-stalled.md) | Fixed |
 | [W187. The file of unpaid lines had the paid one of two equal lines](w187-the-unpaid-file-had-a-paid-line.md) | Fixed |
 | [W188. A successor paid again what format 2 had paid, after a switch under slow clocks](w188-a-successor-paid-again-after-a-slow-switch.md) | Fixed |
-| [W189: a pacs.028 calls a duplicate settled if it has the paid one's `TxId` and `UETR`](w189-a-question-trusts-a-reused-uetr.md) | Open |
-| [W190: `lookup` denies a paid key of the form `COOP.UUIDv7`](w190-a-key-that-looks-like-a-name.md) | Open |
-| [W200. Each jump of the date took up to 10 s from a reservation](w200-a-jump-took-time-from-a-reservation.md) | Fixed in format 4 for jumps of over 10 s |
-| [W201. The notice of a reservation that was still open could be pruned](w201-a-live-reservations-notice-was-pruned.md) | Fixed, where the prune's store has the payer's shard |
+| [W189: a pacs.028 calls a duplicate settled if it has the paid one's `TxId` and `UETR`](w189-a-question-trusts-a-reused-uetr.md) | Fixed |
+| [W190: `lookup` denies a paid key of the form `COOP.UUIDv7`](w190-a-key-that-looks-like-a-name.md) | Fixed |
+| [W200. Each jump of the date took up to 10 s from a reservation](w200-a-jump-took-time-from-a-reservation.md) | Fixed in format 4, at the third attempt |
+| [W201. The notice of a reservation that was still open could be pruned](w201-a-live-reservations-notice-was-pruned.md) | Fixed |
 | [W210. After a move and a prune, a paid transfer was in flight for ever](w210-in-flight-for-ever-after-a-move.md) | Fixed |
 | [W211. The positions of a pruned period were a 503 for ever](w211-pruned-positions-were-a-503.md) | Fixed |
 | [W212. A lookup of a pruned transfer was a 503 for ever](w212-a-pruned-id-was-a-503.md) | Fixed |
+| [W216. A sheet that said `Salary (KES)` was paid in euros](w216-a-currency-that-is-also-a-word.md) | Fixed |
+| [W222. A provider's cooperative was "ready" with a key that had been replaced](w222-ready-with-a-replaced-key.md) | Fixed |
+| [W232: putting slow clocks right after the switch freed the ISO 20022 ids of format 2](w232-a-leap-after-the-switch-freed-ids.md) | Fixed for a correction of over two days |
 
 ## Halts
 
@@ -382,6 +386,7 @@ The open bugs are the [known issues](../../README.md#known-issues).
 | [S30. The command sealed names by an old manifest](s30-names-by-an-old-manifest.md) | Fixed |
 | [S31: a read token could make the paying gateway take gigabytes](s31-unread-feeds-took-gigabytes.md) | Fixed |
 | [S32. The steps for a stolen key left the stolen token](s32-a-stolen-token-outlived-the-rekey.md) | Fixed |
+| [S33. A replica's memory rose for an hour under a steady load](s33-idle-threads-kept-memory.md) | Fixed |
 
 ## Promises of time
 
@@ -447,14 +452,14 @@ The open bugs are the [known issues](../../README.md#known-issues).
 | [T63. A gateway that was starting signed with a key that had been replaced](t63-a-starting-gateway-signed-with-the-old-key.md) | Fixed |
 | [T64. A moved cooperative's reports need its former shard](t64-reports-need-the-former-home.md) | Fixed |
 | [T65. Distant liars that hold out break the ten seconds after an outage](t65-liars-that-hold-out.md) | Open |
-| [T66. A move's try just after a slow recovery can break the 10 s](t66-a-try-just-after-a-recovery.md) | Open |
+| [T66. A move's try just after a slow recovery can break the 10 s](t66-a-try-just-after-a-recovery.md) | Fixed in format 4 |
 | [T67: where decisions are slow, a window refuses load that its shard has room for](t67-a-window-is-slow-to-grow.md) | Open |
 | [T80: a returning replica filled its line with copies of the same blocks](t80-a-returning-replica-flooded-its-line.md) | Fixed |
-| [T81: a move's copy delays other cooperatives' transfers on a narrow line](t81-a-copy-crowds-a-narrow-line.md) | Open, and much smaller than it was |
+| [T81: a move's copy delays other cooperatives' transfers on a narrow line](t81-a-copy-crowds-a-narrow-line.md) | Fixed, in format 4 |
 | [T82: a read of old entries jammed a gateway's line, and stopped its payments](t82-old-entries-jammed-a-gateways-line.md) | Fixed |
-| [T83: one burst jams a gateway's line for over a minute](t83-a-gateway-jams-its-own-line.md) | Open |
+| [T83: one burst jams a gateway's line for over a minute](t83-a-gateway-jams-its-own-line.md) | Fixed, at the third attempt |
 | [T84: an empty replica never got a snapshot over a narrow line](t84-a-snapshot-never-came.md) | Fixed |
-| [T85: a refill of history got nothing over a shared line](t85-a-refill-got-nothing.md) | Open in part |
+| [T85: a refill of history got nothing over a shared line](t85-a-refill-got-nothing.md) | Fixed |
 | [T86: an audit gave up on a line of 20 Mbit/s](t86-an-audit-gave-up.md) | Fixed |
 | [T87: when every cooperative sends payrolls, some are aborted and not refused](t87-payday-aborted-what-it-should-refuse.md) | Open, and smaller |
 | [T88: a slow shard, or a stalled handover, got a healthy shard's own payments refused](t88-a-slow-shard-or-a-move-held-up-bystanders.md) | Fixed, with the limits below |
@@ -463,7 +468,16 @@ The open bugs are the [known issues](../../README.md#known-issues).
 | [T91. One cooperative's ISO 20022 messages stopped a provider's others](t91-xml-took-the-square-of-its-size.md) | Fixed |
 | [T92. A day's positions never came from a slow store](t92-positions-from-a-slow-store.md) | Fixed |
 | [T93. A dead shard kept unrelated reservations held](t93-put-off-notices-kept-money-held.md) | Fixed in format 4 |
-| [T94: a client refuses a transfer on narrow lines, with every quorum present](t94-a-refusal-on-narrow-lines.md) | Open, and not traced |
+| [T94: one slow payroll gets the next ones refused](t94-a-refusal-on-narrow-lines.md) | Fixed |
+| [T100: lasting payrolls jam a narrow line](t100-payrolls-jam-a-narrow-line.md) | Open in part |
+| [T101: a move took slow disks for a narrow line, and aborted other transfers](t101-slow-disks-taken-for-a-narrow-line.md) | Fixed |
+| [T102: a replica that catches up still fetched everything several times](t102-catching-up-fetched-copies.md) | Fixed |
+| [T110. A shard that slowed down made its gateways dearer](t110-a-slow-shard-made-gateways-dearer.md) | Fixed |
+| [T113: a busy network slowed its blocks too late and too little](t113-pacing-came-too-late.md) | Fixed |
+| [T114: a wait for a core was taken for a slow disk](t114-a-wait-for-a-core-was-a-slow-disk.md) | Fixed |
+| [T116: a replica that had just started benched a correct leader](t116-benched-by-old-clock-readings.md) | Fixed |
+| [T119: over lines with twice the room that they need, one machine's return collapses the network](t119-a-return-over-narrow-lines.md) | Open |
+| [T123: a distant replica caught up at one block a round trip](t123-distance-was-taken-for-a-narrow-line.md) | Fixed |
 
 ## Other bugs
 

@@ -10,3 +10,5 @@
 
 **What changed.** [Gateways and relays now wait longer for a shard that has slowed down](../decisions/patience-follows-the-beat.md). With that, one run at 30,000 a second had a longest wait of 7.3 s.
 Two variants that were run at 50,000 had waits of 17 and 18 s. The code that was kept was not run at that rate.
+
+**Since then.** With [the work on speed](../runs/the-busy-cases-after-the-work-on-speed.md), 400 gateways on 32 cores failed no transfer in three runs, and the longest wait was 2.5 s. The marked test has about a quarter as much CPU for each transfer, and its result was not looked at again.

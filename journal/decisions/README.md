@@ -77,6 +77,8 @@ A status is `In force`, `In force, but for` a link to what replaced a part, `Sup
 | [Format 4 is a few rules in the same state machine, and one optional piece of state](format-4.md) | In force |
 | [A first payment bears a late launch out, and a new cooperative waits for a date that another shard has booked](where-a-booked-date-begins.md) | In force |
 | [A debit is declined if, and only if, it would not fit with every undecided transfer released](which-refusals-are-final.md) | In force |
+| [Each leader counts the steady time by its own monotonic clock](leaders-stopwatches.md) | In force |
+| [A move's copy goes in rounds, whose size follows their delay](a-copy-goes-in-rounds.md) | In force, from format 4 on |
 
 ## The ledger
 
@@ -97,7 +99,7 @@ A status is `In force`, `In force, but for` a link to what replaced a part, `Sup
 | [A leader's vote is passed on only when peers disagree, which catches equivocation for free](catching-equivocation.md) | In force |
 | [Our own pacemaker decides when a view ends, and slows blocks when CPU is short](waiting-for-leaders.md) | In force, but for [its timeouts](a-view-ends-by-agreement.md) |
 | [The leader changes with every block, since stable leaders lengthen the tail](leaders-in-terms.md) | In force |
-| [The block interval jumps when CPU runs short, and leaders agree on it by a median](a-machine-that-runs-short.md) | In force |
+| [The block interval jumps when CPU runs short, and leaders agree on it by a median](a-machine-that-runs-short.md) | The median is in force, and the evidence is now [the wait for a core](pacing-by-the-wait-for-a-core.md) |
 | [Between sites, all shards propose at the same moments, and every vote goes to everyone](blocks-in-step.md) | In force, but for [the length of the interval](early-proposals.md) |
 | [A view ends by agreement, and its wait follows recent views](a-view-ends-by-agreement.md) | In force |
 | [The two leaders that explain the most bad turns sit out a minute](a-bench-by-cover.md) | In force, but for [how a benched leader is skipped](skipping-takes-allies.md) |
@@ -106,6 +108,9 @@ A status is `In force`, `In force, but for` a link to what replaced a part, `Sup
 | [Benching a leader for one failed block is not worth its risk](a-quicker-bench.md) | In force |
 | [A silent replica is out before its turn, and is not back until it does more than give up](out-before-its-turn.md) | In force |
 | [Between sites, a lost view costs one slot](shorter-timeouts-between-sites.md) | In force |
+| [The tail between sites is mostly the machines' stalls, so we take only the cheap gains](the-tail-between-sites.md) | In force |
+| [The ten seconds after an outage](the-ten-seconds-after-an-outage.md) | In force |
+| [The block interval follows the loop's wait for a core, and no longer the round trip of votes](pacing-by-the-wait-for-a-core.md) | In force |
 
 ## What a block costs
 
@@ -129,6 +134,7 @@ A status is `In force`, `In force, but for` a link to what replaced a part, `Sup
 | [A block's inputs are encoded and digested once](blocks-as-bytes.md) | In force |
 | [A certificate is checked in one batch, by the library that suits the processor](checking-signatures.md) | In force |
 | [The executor keeps its drafts, and touches less memory](a-flatter-executor.md) | In force |
+| [A false alarm is heeded once, and a start from genesis takes under half as long](what-liars-and-restarts-cost.md) | In force |
 
 ## The log, and recovery
 
@@ -187,6 +193,7 @@ A status is `In force`, `In force, but for` a link to what replaced a part, `Sup
 | [A stall of a gateway is no overload](what-counts-as-a-queue.md) | The line's rule is in force, and the new window is not |
 | [A window that needs evidence of a queue is better with room, and no better under overload](a-window-that-needs-evidence.md) | Lost, and removed by `1556fc98` |
 | [A request leaves home's window once others show that it waits for something else](each-wait-counts-where-it-is-caused.md) | In force |
+| [Another shard's window holds a transfer until that shard's proof has come](a-window-that-lasts-until-the-proof.md) | In force since `adb80d4a` |
 
 ## Gateways and clients
 
@@ -230,6 +237,7 @@ A status is `In force`, `In force, but for` a link to what replaced a part, `Sup
 | [Between sites a gateway sends two frames for each block, and one of them leaves midway](a-frame-midway.md) | In force |
 | [Which dates format 2 has had](the-peaks-of-format-2.md) | In use |
 | [Why a forgotten key can pay again](why-keys-are-forgotten.md) | In force |
+| [While its shard is short of CPU, a gateway works in rounds](a-gateway-in-rounds.md) | In force |
 
 ## Commands and operations
 

@@ -6,6 +6,14 @@
 
 | Entry | Status |
 |---|---|
+| [The busy cases, after the work on speed](the-busy-cases-after-the-work-on-speed.md) | Record |
+| [The main job on 37 machines, after the work on speed](separate-machines-after-the-work-on-speed.md) | Record |
+| [Where a gateway's time goes](where-a-gateways-time-goes.md) | Record |
+| [Where the time goes when one large cooperative fills 22 cores](the-time-of-a-busy-network.md) | Record |
+| [The main job on 37 machines, with callers apart, and then over narrow lines](callers-apart-and-narrow-lines.md) | Record |
+| [Where a replica's time goes, healthy and under faults](where-a-replicas-time-goes.md) | Record |
+| [The busy cases, before the work on speed](the-busy-cases-before-the-work-on-speed.md) | Record |
+| [The bulk paths on lines of 10, 100 and 1,000 Mbit/s](bulk-paths-on-narrow-lines.md) | Record |
 | [What the fixes since 0.3.0 cost the main job](what-the-fixes-since-0.3.0-cost.md) | Record |
 | [Three studies of where 0.3.0 is slow](three-studies-of-0.3.0.md) | Record |
 | [A network of the last release upgraded under load, and switched to format 4 during a move](the-switch-to-format-4.md) | Record |

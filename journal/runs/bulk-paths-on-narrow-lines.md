@@ -57,3 +57,5 @@ All seeds ran with `--ground narrow`, and so with liars that trickle, and outage
 | None | 3000 to 3199, 4000 to 4059, 5000 to 5049 | With all of the fixes | 310 of 310 | 5.8 s |
 
 With all of the fixes, two machines that return after 9 s on 50 Mbit/s, under 4,000 transfers a second, failed no transfer, and the longest took 1.6 s.
+
+[T123](../bugs/t123-distance-was-taken-for-a-narrow-line.md) was fixed after these runs. Since then, missed blocks on 10 Mbit/s carry 2.68 times their useful bytes, and take 11.8 s.
