@@ -156,6 +156,10 @@ def test_a_late_answer_about_one_transfer_is_not_shown_for_another(
         signed = json.loads(ask(url, "/api/sign", form("1:32", payee), **spend)[1])
         ask(url, "/api/send", signed, **spend)
         ids.append(signed["id"])
+    # The page gives the first question up, but its answer may have come by then.
+    page.add_init_script(
+        "{ const real = fetch; fetch = (url, how) => real(url, { ...how, signal: null }); }"
+    )
     page.goto(f"{url}/#token={network.token('read')}")
     page.route(f"**/{ids[0]}", lambda route: held.append(route))
     for id in ids:
